@@ -36,7 +36,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - A device that passes the probe at a start but fails the log's writes lets each start of its node reset `lost_after`.
 - A device that keeps reporting damage after three losses starts a check of references with each report.
 - An import of a file on tmpfs misses mapped writes that are all undone before it ends. Elsewhere it can miss a writer whose last page faults fall in one clock tick around its sync.
-- `store/last_loss_report` orders only the losses that a start reports. A running node's report can still fall into an update of the table.
 - A TCP gateway that restarts in a new network namespace leaves the pins of its former readers.
 - Nodes of 0.1.0 read grants from any etcd member, so a lagging one could fail a returning reader for good.
 - A lost table of heads that no disk uses keeps the health `degraded` until its stream folds again or ends.

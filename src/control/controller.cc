@@ -12,6 +12,7 @@
 #include "disk/catalog/snapshots.h"
 #include "gc/gc_scheduler.h"
 #include "runtime/combinators.h"
+#include "store/controller/ledger_access.h"
 #include "store/controller/store_controller.h"
 
 namespace varve::control {
@@ -107,7 +108,9 @@ Task<bool> Controller::is_in_outage() {
     if (!node.is_removed()) ++(node.state() == meta::NODE_STATE_UP ? up_count : failed_count);
   }
   if (up_count < min_serving_node_count) co_return true;
-  if (failed_count > tolerated_failure_count &&
+  // Fewer failed nodes can hold the last copies, if others have lost data or been removed.
+  const auto ledger = co_await store::read_recorded_ledger(context_.meta);
+  if ((failed_count > tolerated_failure_count || !ledger.ok() || ledger->has_debts()) &&
       (co_await services_.status_collector.collect_status()).is_waiting_for_nodes()) {
     co_return true;
   }

@@ -32,9 +32,8 @@ Status check_removal(const ClusterObservation& observation, NodeId id, bool is_f
                       "cannot determine whether node {} holds the last copy of some data: {}", id,
                       status);
   }
-  // A repair that has ended without a device has not copied what only that device holds, and no
-  // record of the other copies' losses is permanent.
-  if (observation.store->excluded_device_node_ids.contains(id)) {
+  const bool has_last_object = observation.store->last_copy_holders.contains(id);
+  if (has_last_object && observation.store->excluded_device_node_ids.contains(id)) {
     return make_error(
         StatusCode::kFailedPrecondition,
         "node {} has started without a failed device, which may hold the last copy of some "
@@ -42,7 +41,7 @@ Status check_removal(const ClusterObservation& observation, NodeId id, bool is_f
         "data is gone, drain and stop the node and pass --force",
         id);
   }
-  if (observation.store->returned_device_node_ids.contains(id)) {
+  if (has_last_object && observation.store->returned_device_node_ids.contains(id)) {
     return make_error(
         StatusCode::kFailedPrecondition,
         "node {} has started with a returned device or with changed, damaged or older data, and "
@@ -51,7 +50,6 @@ Status check_removal(const ClusterObservation& observation, NodeId id, bool is_f
         is_running ? "drain it, or wait for the repair"
                    : "start it, or pass --force if its data is gone");
   }
-  const bool has_last_object = observation.store->last_copy_holders.contains(id);
   if (!has_last_object && !may_hold_last_batch_copy(observation, id)) return {};
   const char* data_name = has_last_object ? "stored blocks" : "unfolded writes";
   if (is_running) {

@@ -244,7 +244,7 @@ class StatusBuilder {
     }
     store::PartitionSet partitions = gc::to_partition_set(record->damage().suspect_partitions());
     if (observation_.store.ok()) {
-      partitions |= gc::find_unchecked_losses(*observation_.store, *record);
+      partitions |= gc::find_unchecked_losses(observation_.store->ledger, *record);
     }
     if (!record->damage().disks().empty()) {
       add_reason(Health::degraded, "{}", gc::describe_damage(record->damage()));

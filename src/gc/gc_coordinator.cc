@@ -10,6 +10,7 @@
 #include "gc/unchecked_losses.h"
 #include "gc/work_records.h"
 #include "runtime/combinators.h"
+#include "store/controller/ledger_access.h"
 
 namespace varve::gc {
 
@@ -116,11 +117,10 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   if (const Status status = co_await callbacks_.expire_history(); !status.ok()) {
     summary.add_warnings(fmt::format("some history was not expired: {}", status));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
-  summary.set_table_version(get_value(table.version));
-  cycle.set_worker_count(table.members.size());
-  VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet unchecked_partitions,
-                            co_await read_unchecked_losses(context_, table, record));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto placement, co_await store::read_current_ledger(context_));
+  summary.set_table_version(get_value(placement.table.version));
+  cycle.set_worker_count(placement.table.members.size());
+  const store::PartitionSet unchecked_partitions = find_unchecked_losses(placement.ledger, record);
   *cycle.mutable_checked_partitions() =
       to_partition_list(to_partition_set(cycle.checked_partitions()) | unchecked_partitions);
 
@@ -187,6 +187,12 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   VARVE_CO_RETURN_IF_ERROR(co_await writer.save());
   status_.set_phase(GcPhase::idle, context_.runtime.get_monotonic_time());
   report_summary(summary, status_);
+  if (has_found_all_objects(record)) {
+    // After a failure, the suspicions last until the next cycle ends.
+    (co_await store::record_reference_check(context_.meta,
+                                            store::TableVersion{summary.table_version()}))
+        .IgnoreError();
+  }
   // The schedule repeats the first of these, and the next cycle the second.
   co_await read_usage(epoch, epoch);
   (co_await remove_work(context_.meta, epoch)).IgnoreError();

@@ -6,6 +6,7 @@
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
 #include "gc/unchecked_losses.h"
+#include "store/controller/ledger_access.h"
 
 namespace varve::gc {
 
@@ -70,10 +71,8 @@ Task<Status> GcScheduler::run_due_cycles() {
 Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record) {
   const GcEpoch ended_epoch{record.last_summary().epoch()};
   const UsageList usage = co_await coordinator_.read_usage(ended_epoch, ended_epoch);
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const store::PartitionSet unchecked_partitions,
-      co_await read_unchecked_losses(context_, *placement_.get_table(), record));
-  if (unchecked_partitions.any()) co_return "check";
+  VARVE_CO_ASSIGN_OR_RETURN(const auto ledger, co_await store::read_recorded_ledger(context_.meta));
+  if (find_unchecked_losses(ledger, record).any()) co_return "check";
   if (!options_.is_automatic) {
     const Duration age = get_age(context_, record.last_summary().end_time_ns());
     // Drains and repairs wait for it.

@@ -1,30 +1,23 @@
 #include "gc/unchecked_losses.h"
 
-#include "store/controller/store_controller.h"
-
 namespace varve::gc {
 
-store::PartitionSet find_unchecked_losses(const store::StoreStatus& status,
+store::PartitionSet find_unchecked_losses(const store::RedundancyLedger& ledger,
                                           const GcCycleRecord& record) {
+  const auto is_unchecked = [&](const auto& element) {
+    return get_value(element.second.suspect_version) > record.last_summary().table_version();
+  };
   store::PartitionSet partitions;
-  for (const auto& [partition, version] : status.total_loss_versions) {
-    partitions[partition] = get_value(version) >= record.last_summary().table_version();
-  }
+  // A stripe has blocks of any partition.
+  if (std::ranges::any_of(ledger.groups, is_unchecked)) return partitions.set();
+  for (const auto& element : ledger.partitions) partitions[element.first] = is_unchecked(element);
   return partitions;
 }
 
-Task<Result<store::PartitionSet>> read_unchecked_losses(meta::NodeContext context,
-                                                        const store::PartitionTable& table,
-                                                        const GcCycleRecord& record) {
-  // Repeated losses of one node also raise lost_copy_count.
-  const auto may_be_unchecked = [&](const store::PartitionEntry& entry) {
-    return entry.lost_copy_count >= store::copy_count &&
-           get_value(entry.loss_version) > record.last_summary().table_version();
-  };
-  if (std::ranges::none_of(table.entries, may_be_unchecked)) co_return store::PartitionSet();
-  VARVE_CO_ASSIGN_OR_RETURN(const store::StoreStatus status,
-                            co_await store::get_store_status(context));
-  co_return find_unchecked_losses(status, record);
+bool has_found_all_objects(const GcCycleRecord& record) {
+  const GcDamageReport& damage = record.damage();
+  return damage.disks().empty() && damage.suspect_partitions().empty() &&
+         damage.check_error().empty();
 }
 
 }  // namespace varve::gc

@@ -1,19 +1,16 @@
 #pragma once
 
 #include "gc/gc_records.pb.h"
-#include "meta/cluster/node_context.h"
-#include "store/placement/store_status.h"
+#include "store/placement/redundancy_ledger.h"
 
 namespace varve::gc {
 
-// Returns the partitions that may have lost every copy of an object since the last cycle of record
-// began. The next cycle checks their references.
-store::PartitionSet find_unchecked_losses(const store::StoreStatus& status,
+// Returns the partitions that may have lost an object since the last cycle of record began. The
+// next cycle checks their references.
+store::PartitionSet find_unchecked_losses(const store::RedundancyLedger& ledger,
                                           const GcCycleRecord& record);
 
-// Like find_unchecked_losses. It asks the store nodes only if table has such a loss.
-Task<Result<store::PartitionSet>> read_unchecked_losses(meta::NodeContext context,
-                                                        const store::PartitionTable& table,
-                                                        const GcCycleRecord& record);
+// True if the checks through the last cycle of record were conclusive, and found every object.
+bool has_found_all_objects(const GcCycleRecord& record);
 
 }  // namespace varve::gc

@@ -13,6 +13,7 @@ SCHEMAS_BY_KEY_PREFIX = {
     "clock/uptime": ("meta/time/clock_messages.proto", "varve.meta.UptimeRecord"),
     "disks/": ("disk/catalog/disk_record.proto", "varve.disk.DiskRecord"),
     "store/holdings/": ("store/placement/store_records.proto", "varve.store.InventoryRecord"),
+    "store/ledger": ("store/placement/store_records.proto", "varve.store.LedgerRecord"),
     "store/marks/": ("store/placement/store_records.proto", "varve.store.WriteMarkRecord"),
     "store/refills": ("store/placement/store_records.proto", "varve.store.RefillRecord"),
 }

@@ -5,8 +5,6 @@ import re
 import shutil
 import time
 
-import pytest
-
 from local_cluster import MEBIBYTE, run_program, wait_until
 from test_device_faults import enter_mount_namespace, needs_mounts, set_lost_after
 from test_node_start import read_start_error, replace_node_setting
@@ -93,26 +91,35 @@ def test_nodes_whose_left_out_devices_have_last_fragments_are_not_removed(start_
     cluster = start_cluster("--nodes", 7, "--erasure-coding", thread_count=1)
     exclude_devices_beside_an_empty_node(cluster, (1, 4), (2,), has_racks=True)
     assert_one_removal_is_refused(cluster, (1, 4))
-    cluster.run("node", "drain", 2)  # This erases the record of its loss.
+    cluster.run("node", "drain", 2)  # Its loss still counts.
     wait_until_repaired(cluster)
     assert_one_removal_is_refused(cluster, (1, 4))
 
 
-def exclude_device_and_drain(cluster):
+def exclude_device_and_drain(cluster, emptied_ids=(3,)):
     """Leaves node 1 stopped, with a left-out device and an empty inventory."""
-    exclude_devices_beside_an_empty_node(cluster, (1,), (3,))
-    cluster.run("node", "drain", 1, "--wait")
+    exclude_devices_beside_an_empty_node(cluster, (1,), emptied_ids)
+    cluster.run("node", "drain", 1)
+    wait_until_repaired(cluster)
     cluster.nodes[1].kill()
 
 
 def test_lost_node_with_a_left_out_device_is_removed_only_by_force(start_cluster):
     cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
     set_lost_after(cluster, "10s")
-    exclude_device_and_drain(cluster)
+    exclude_device_and_drain(cluster, emptied_ids=(2, 3))
     wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "lost", "node 1 was lost")
     wait_until_repaired(cluster)
     assert_one_removal_is_refused(cluster, (1,))
     cluster.run("node", "remove", 1, "--force")
+
+
+def test_node_with_a_left_out_device_is_removed_after_the_repair_of_two_losses(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
+    exclude_device_and_drain(cluster)
+    cluster.run("node", "remove", 1)
+    cluster.wait_until_healthy()
+    cluster.run("cluster", "scrub")
 
 
 def test_store_role_is_dropped_only_after_a_left_out_device_has_returned(start_cluster):
@@ -165,8 +172,6 @@ def test_node_is_not_removed_before_a_device_that_is_listed_again_has_been_copie
     assert "no node has" not in cluster.run("cluster", "scrub", check=False).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a detected rollback counts as a returned device until its repair ends")
 def test_only_dead_node_is_removed_without_force_after_its_rollback(start_cluster):
     cluster = start_cluster("--nodes", 6, "--no-erasure-coding", thread_count=1)
     image_path = cluster.scratch_directory / "image.raw"

@@ -129,9 +129,7 @@ def test_records_of_refill_fixture_are_read_and_honoured():
         with run_etcd_members(cluster):
             assert read_records(cluster, "store/refills").split() == (
                 "refilling_ids: 1 refilling_ids: 2 refused_store_ids { key: 3 value: 0 }".split())
-            for key_prefix, text in (("store/marks/1", "lacking_groups: "),
-                                     ("store/marks/1", "repaired_loss_version: "),
-                                     ("store/holdings/4", "has_excluded_device: true"),
+            for key_prefix, text in (("store/holdings/4", "has_excluded_device: true"),
                                      ("disks/", "last_unattached_epoch: 1"),
                                      ("clock/uptime", "change_time_ns: "),
                                      ("clock/errors", "preceding_timestamp_ns: ")):
@@ -147,7 +145,7 @@ def test_records_of_refill_fixture_are_read_and_honoured():
         cluster.start()
         cluster.wait_until_healthy()
         wait_until(lambda: not read_records(cluster, "store/refills")
-                   and "lacking_groups" not in read_records(cluster, "store/marks/"),
+                   and "debt" not in read_records(cluster, "store/ledger"),
                    "the refill had ended")
         # Both disks have timestamps in a period of wrong clocks, which lists only "skewed".
         time = cluster.get_disk_info("verified")["last_time"]

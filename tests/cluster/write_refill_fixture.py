@@ -84,7 +84,6 @@ def write_fixture(archive_path):
         cluster.start()
         cluster.wait_until_healthy()
         models |= write_disks(cluster)
-        wait_for_field(cluster, "store/marks/4", "repaired_loss_version")
         cluster.wait_until_folded()
         cluster.wait_until_healthy()
 
@@ -97,7 +96,7 @@ def write_fixture(archive_path):
         expect_refusal(cluster)
         restore_directory(cluster, 3, "store")
         processes.append(start_beside_failed_device(cluster, 4))
-        wait_for_field(cluster, "store/marks/1", "lacking_groups")
+        wait_for_field(cluster, "store/holdings/1", "losses")
         stop_processes(processes)
         cluster.nodes[5].kill()
         cluster.run("cluster", "down")

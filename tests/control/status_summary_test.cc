@@ -80,8 +80,10 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
          seen.collection = record;
        },
        "degraded", "1 partitions may be lost"},
-      {[](auto& seen) { seen.store->total_loss_versions[7] = store::TableVersion{3}; }, "degraded",
-       "1 partitions may be lost"},
+      {[](auto& seen) {
+         seen.store->ledger.partitions[7].suspect_version = store::TableVersion{3};
+       },
+       "degraded", "1 partitions may be lost"},
       {[](auto& seen) { seen.store->is_writable = false; }, "unavailable", "three store nodes"},
       {[](auto& seen) { seen.store->unreadable_partition_count = 3; }, "unavailable", "3 part"},
       {[&](auto& seen) {

@@ -285,8 +285,7 @@ TEST(GcStripeTest, FragmentThatALostNodeBringsBackIsCollected) {
 }
 
 TEST(GcStripeTest, ReturnedFragmentIsCollectedAfterThreeReplacedDevices) {
-  expect_known_failure("the returned fragment is kept",
-                       [] { return collect_returned_fragment(3); });
+  EXPECT_OK(collect_returned_fragment(3));
 }
 
 // An owner that was full during a compaction has only the old locator.

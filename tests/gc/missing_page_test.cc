@@ -77,7 +77,7 @@ TEST(ThreeRollbacksTest, ReportedLossesStayUncheckedUntilACycleNamesTheDisk) {
   options.schedule.is_automatic = false;
   GcCluster cluster(1, options);
   const auto count_unchecked_partitions = [&] {
-    return find_unchecked_losses(cluster.read_status(), cluster.read_record()).count();
+    return find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).count();
   };
   std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
   for (const NodeId id : {NodeId{2}, NodeId{3}, NodeId{4}}) {
@@ -111,7 +111,7 @@ TEST(ThreeRollbacksTest, CycleThatBeganBeforeTheThirdLossDoesNotCheckIt) {
   record.mutable_last_summary()->set_table_version(get_value(cluster.read_table().version));
   ASSERT_OK(cluster.wipe_and_restart_node(NodeId{4}));
   ASSERT_OK(cluster.wait_until_repaired());
-  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), record).any());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, record).any());
 }
 
 // The third node is empty, so its part of the repair of the first two losses ends at once.
@@ -127,7 +127,7 @@ TEST(ThreeRollbacksTest, ThirdLossIsCountedAlthoughTheControllerIsLate) {
   cluster.run_for(10s);
   cluster.get_client_host().resume();
   ASSERT_OK(cluster.wait_until_repaired());
-  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), GcCycleRecord()).any());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, GcCycleRecord()).any());
 }
 
 TEST(ThreeRollbacksTest, RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck) {
@@ -145,7 +145,7 @@ TEST(ThreeRollbacksTest, RestartsAndRepeatedLossesOfTwoNodesNeedNoCheck) {
       std::ranges::max(cluster.read_table().entries, {}, &store::PartitionEntry::lost_copy_count)
           .lost_copy_count,
       store::copy_count);
-  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).none());
 }
 
 GcOptions get_manual_collection_options() {
@@ -171,13 +171,13 @@ TEST(ThreeRollbacksTest, RemovedHolderCountsAsOneOfThreeLosses) {
     }
     ASSERT_OK(cluster.wait_until_repaired());
     ASSERT_EQ(cluster.verify_all_disks().code(), StatusCode::kNotFound);
-    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any());
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).any());
     cluster.start_controller();
     cluster.run_for(15s);
     EXPECT_EQ(cluster.read_record().damage().disks_size(), 1);
     ASSERT_OK(cluster.call(cluster.delete_disk(0)));
     ASSERT_OK(cluster.call(cluster.request(RequestKind::collection)));
-    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).none());
   }
 }
 
@@ -207,7 +207,7 @@ TEST(ThreeRollbacksTest, RemovalsWithinTwoLossesNeedNoCheck) {
     cluster.remove_node(NodeId{first_id + 1});
     ASSERT_OK(cluster.wait_until_repaired());
     cluster.run_for(10s);  // The nodes record the end of the repair in etcd.
-    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).none());
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).none());
   }
 }
 
@@ -223,7 +223,7 @@ TEST(ThreeRollbacksTest, RemovalThatPrecedesTwoReportsCountsAsThreeLosses) {
     cluster.run_for(seed * 3ms);
     for (const NodeId id : {owners[1], owners[2]}) ASSERT_OK(cluster.wipe_and_restart_node(id));
     ASSERT_OK(cluster.wait_until_repaired());
-    EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any())
+    EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).any())
         << "seed=" << seed;
   }
 }
@@ -244,13 +244,13 @@ TEST(ThreeRollbacksTest, ReportedLossesOfDrainedNodesCountBesideARemoval) {
   cluster.remove_node(owners[0]);
   ASSERT_OK(cluster.wait_until_repaired());
   ASSERT_EQ(cluster.verify_all_disks().code(), StatusCode::kNotFound);
-  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).any());
 
   cluster.get_store_host(owners[1]).kill();
   cluster.get_store_node(owners[1]).update_record(
       [](meta::NodeRecord& record) { record.clear_store_address(); });
   cluster.run_for(10s);
-  EXPECT_TRUE(find_unchecked_losses(cluster.read_status(), cluster.read_record()).any());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).any());
 }
 
 // A stopped node may hold the block, so the first check cannot prove its absence.
@@ -285,30 +285,32 @@ TEST(ThreeRollbacksTest, InconclusiveCheckOfThreeLossesIsRepeated) {
 
 // No partition has more than two of the three empty nodes as owners.
 TEST(ThreeRollbacksTest, StatusShowsThreeLossesOfAStripeGroupBeforeACycle) {
-  expect_known_failure("no loss is reported", []() -> Status {
-    GcCluster cluster(1, get_manual_collection_options(), store::BlockLayout::stripes, 6);
-    cluster.get_cluster_options().confirms_empty_directories = true;
-    const std::vector<NodeId> ids = cluster.get_store_ids();
-    for (size_t index = 0; index < ids.size(); ++index) {
-      cluster.get_store_node(ids[index]).update_record([&](meta::NodeRecord& record) {
-        record.set_failure_domain(std::to_string(index / 2));
-      });
-    }
-    cluster.run_for(30s);
-    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-    const GcCluster::Objects blocks = cluster.create_objects(200);
-    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
-    for (const NodeId id : std::span(ids).first(3)) {
-      cluster.get_store_host(id).kill();
-      cluster.get_store_host(id).get_disk().wipe();
-    }
-    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
-    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-    if (cluster.read_and_compare(blocks).ok()) return absl::InternalError("nothing is lost");
-    const bool is_reported =
-        find_unchecked_losses(cluster.read_status(), cluster.read_record()).any();
-    return is_reported ? Status() : absl::DataLossError("no loss is reported after the repair");
-  });
+  GcCluster cluster(1, get_manual_collection_options(), store::BlockLayout::stripes, 6);
+  cluster.get_cluster_options().confirms_empty_directories = true;
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (size_t index = 0; index < ids.size(); ++index) {
+    cluster.get_store_node(ids[index]).update_record([&](meta::NodeRecord& record) {
+      record.set_failure_domain(std::to_string(index / 2));
+    });
+  }
+  cluster.run_for(30s);
+  ASSERT_OK(cluster.wait_until_repaired());
+  GcCluster::Objects blocks;
+  // Half of the groups have all three nodes as members.
+  for (int count = 0; count < 30; ++count) {
+    const GcCluster::Objects batch = cluster.create_objects(64);
+    ASSERT_OK(cluster.put(batch));
+    blocks.insert(blocks.end(), batch.begin(), batch.end());
+  }
+  for (const NodeId id : std::span(ids).first(3)) {
+    cluster.get_store_host(id).kill();
+    cluster.get_store_host(id).get_disk().wipe();
+  }
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  ASSERT_OK(cluster.wait_until_repaired());
+  ASSERT_FALSE(cluster.read_and_compare(blocks).ok());
+  EXPECT_THAT(cluster.read_status().ledger.partitions, testing::IsEmpty());
+  EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).any());
 }
 
 // Nobody holds evidence of the puts that followed the published write marks.

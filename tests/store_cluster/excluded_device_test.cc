@@ -15,15 +15,23 @@ void check_reads_beside_three_excluded_devices(StoreCluster& cluster) {
     options.local_store.directories = std::move(directories);
     for (const NodeId id : cluster.get_owners(objects.front())) cluster.get_store_host(id).kill();
     ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
-    ASSERT_OK(cluster.wait_until_repaired());
+    cluster.run_for(30s);
   };
   restart_nodes({"/data/added", "/data/store"});
+  ASSERT_OK(cluster.wait_until_repaired());
+  const StoreCluster::Owners owners = cluster.get_owners(objects.front());
   restart_nodes({"/data/added"});
+  const StoreStatus status = cluster.read_status();
+  EXPECT_EQ(status.pending_partition_count, 0);
+  EXPECT_GT(status.unreadable_partition_count, 0);
+  for (const NodeId id : owners) EXPECT_TRUE(status.last_copy_holders.contains(id));
   EXPECT_EQ(cluster.read_and_compare({objects.front()}).code(), StatusCode::kUnavailable);
   for (const EncodedObject& object : objects) {
     EXPECT_NE(cluster.read_and_compare({object}).code(), StatusCode::kNotFound);
   }
   restart_nodes({"/data/added", "/data/store"});
+  ASSERT_OK(cluster.wait_until_repaired());
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.empty());
   EXPECT_OK(cluster.read_and_compare(objects));
   EXPECT_EQ(cluster.read_and_compare(cluster.create_objects(1)).code(), StatusCode::kNotFound);
 }
@@ -124,8 +132,9 @@ TEST(ExcludedDeviceTest, FragmentsThatReturnToADrainedNodeCompleteTheirStripes) 
   cluster.get_store_node(members[0]).update_record([](meta::NodeRecord& record) {
     record.set_is_draining(true);
   });
-  ASSERT_OK(cluster.wait_until_repaired());
-  cluster.run_for(10s);
+  cluster.run_for(1min);
+  ASSERT_EQ(cluster.read_status().pending_partition_count, 0);
+  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(members[0]));
   ASSERT_FALSE(cluster.read_and_compare(blocks).ok());
 
   restart_node({"/data/added", "/data/store"});

@@ -100,30 +100,6 @@ PartitionTable create_table(std::string_view domains) {
   return table;
 }
 
-std::map<NodeId, StoreNodeStatus> create_responsive_nodes(const PartitionTable& table) {
-  std::map<NodeId, StoreNodeStatus> nodes;
-  for (const auto& [id, member] : table.members) nodes[id].is_responsive = true;
-  return nodes;
-}
-
-// Node 5 has yet to hand off its fragments to node 4.
-uint32_t count_single_domain_groups_during_handoff(std::string_view domains) {
-  const PartitionTable table = create_table(domains);
-  auto nodes = create_responsive_nodes(table);
-  EXPECT_EQ(compute_store_status(table, nodes).value().single_domain_partition_count, 0);
-  for (const NodeId id : {NodeId{4}, NodeId{5}}) {
-    nodes[id].report.mutable_stripes()->add_moving_groups(0);
-  }
-  return compute_store_status(table, nodes).value().single_domain_partition_count;
-}
-
-TEST(StoreFailureDomainsTest, GroupDependsOnOneDomainUntilItsFragmentsAreHandedOff) {
-  EXPECT_EQ(count_single_domain_groups_during_handoff("aabba"), 1);
-  EXPECT_EQ(count_single_domain_groups_during_handoff("aabcb"), 0);
-  EXPECT_EQ(count_single_domain_groups_during_handoff("abcde"), 0);
-  EXPECT_EQ(count_single_domain_groups_during_handoff("aaaaa"), 0);
-}
-
 TEST(StoreFailureDomainsTest, GroupDependsOnOneDomainWhileAMemberInItIsDraining) {
   StripeCluster cluster;
   const std::vector<NodeId> ids = cluster.get_store_ids();
@@ -146,14 +122,17 @@ TEST(StoreFailureDomainsTest, GroupDependsOnOneDomainWhileAMemberInItIsDraining)
 TEST(StoreFailureDomainsTest, StatusNamesASingleNodeThatCannotHoldEveryBlock) {
   const auto get_conditions = [](uint64_t single_node_available_bytes) {
     const PartitionTable table = create_table("aaaab");
-    auto nodes = create_responsive_nodes(table);
-    for (auto& [id, node] : nodes) {
+    std::map<NodeId, StoreNodeStatus> nodes;
+    ClusterHoldings holdings;
+    for (const auto& [id, member] : table.members) {
+      StoreNodeStatus& node = nodes[id];
+      node.is_responsive = true;
       node.report.set_unique_bytes(60);
       node.report.set_live_bytes(100);
       node.report.set_available_bytes(id == NodeId{5} ? single_node_available_bytes : 1000);
-      node.report.mutable_stripes()->add_narrowing_groups(0);
+      holdings[id].narrowing_groups.set(0);
     }
-    return compute_store_status(table, nodes).value().blocking_conditions;
+    return compute_store_status(table, {}, holdings, nodes).blocking_conditions;
   };
   EXPECT_THAT(get_conditions(250), testing::ElementsAre(testing::HasSubstr("that fits")));
   EXPECT_THAT(get_conditions(150),
@@ -162,39 +141,32 @@ TEST(StoreFailureDomainsTest, StatusNamesASingleNodeThatCannotHoldEveryBlock) {
 }
 
 TEST(StoreFailureDomainsTest, CancelledDrainInAFullDomainLeavesNoGroupDependentOnIt) {
-  expect_known_failure("are counted in one domain, although its loss destroys no block", [] {
-    StripeCluster cluster({.store_node_count = 6});
-    const std::vector<NodeId> ids = cluster.get_store_ids();
-    const auto first_domain_ids = std::span(ids).first(3);
-    for (size_t index = 0; index < ids.size(); ++index) {
-      cluster.get_store_node(ids[index])
-          .update_record([name = index < 3 ? "a" : "b"](meta::NodeRecord& record) {
-            record.set_failure_domain(name);
-          });
-    }
-    cluster.run_for(30s);
-    const auto blocks = cluster.create_objects(30);
-    for (const EncodedObject& block : blocks) VARVE_RETURN_IF_ERROR(cluster.put({block}));
-    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(blocks));
-    for (const NodeId id : first_domain_ids) {
-      cluster.get_store_host(id).get_disk().get_options().capacity_bytes = 0;
-    }
-    cluster.run_for(61s);
-    for (const bool is_draining : {true, false}) {
-      cluster.get_store_node(ids.front()).update_record([=](meta::NodeRecord& record) {
-        record.set_is_draining(is_draining);
-      });
-      cluster.run_for(2min);
-    }
-    const uint32_t count = cluster.read_status().single_domain_partition_count;
-    for (const NodeId id : first_domain_ids) cluster.get_store_host(id).kill();
-    VARVE_RETURN_IF_ERROR(cluster.read_and_compare(blocks));
-    if (count == 0) return Status();
-    return make_error(
-        StatusCode::kUnavailable,
-        "{} groups or partitions are counted in one domain, although its loss destroys no block",
-        count);
-  });
+  StripeCluster cluster({.store_node_count = 6});
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  const auto first_domain_ids = std::span(ids).first(3);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    cluster.get_store_node(ids[index])
+        .update_record([name = index < 3 ? "a" : "b"](meta::NodeRecord& record) {
+          record.set_failure_domain(name);
+        });
+  }
+  cluster.run_for(30s);
+  const auto blocks = cluster.create_objects(30);
+  for (const EncodedObject& block : blocks) ASSERT_OK(cluster.put({block}));
+  ASSERT_OK(cluster.wait_and_check_redundancy(blocks));
+  for (const NodeId id : first_domain_ids) {
+    cluster.get_store_host(id).get_disk().get_options().capacity_bytes = 0;
+  }
+  cluster.run_for(61s);
+  for (const bool is_draining : {true, false}) {
+    cluster.get_store_node(ids.front()).update_record([=](meta::NodeRecord& record) {
+      record.set_is_draining(is_draining);
+    });
+    cluster.run_for(2min);
+  }
+  EXPECT_EQ(cluster.read_status().single_domain_partition_count, 0);
+  for (const NodeId id : first_domain_ids) cluster.get_store_host(id).kill();
+  EXPECT_OK(cluster.read_and_compare(blocks));
 }
 
 TEST(StoreFailureDomainsTest, RestartBesideAFullSingleNodeLeavesNoPartitionUnderReplicated) {

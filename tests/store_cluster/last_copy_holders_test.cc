@@ -1,122 +1,10 @@
-#include "store/placement/last_copy_holders.h"
-
 #include <gtest/gtest.h>
 
-#include "store/controller/table_update.h"
-#include "store/placement/partition_inventory.h"
 #include "store_cluster/stripe_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
 namespace {
-
-void check_unresponsive_former_holder(bool has_pending_stripes) {
-  StripeCluster cluster({.store_node_count = 8});
-  PartitionTable table = cluster.read_table();
-  const auto index = static_cast<GroupIndex>(table.groups.size() - 1);
-  const StripeGroup& group = table.groups[index];
-  std::map<NodeId, StoreNodeStatus> nodes = cluster.read_status().nodes;
-  auto& [former_id, former_holder] =
-      *std::ranges::find_if(nodes, [&](const auto& node) { return !group.has_member(node.first); });
-  former_holder.is_responsive = false;
-  table.members.at(former_id).is_draining = !has_pending_stripes;
-  former_holder.report.mutable_inventory()->set_has_pending_stripes(has_pending_stripes);
-  for (size_t lacking_count = 1; lacking_count <= group.members.size(); ++lacking_count) {
-    nodes[group.members[lacking_count - 1]].report.mutable_stripes()->add_incomplete_groups(index);
-    EXPECT_EQ(find_last_copy_holders(table, nodes).value().contains(former_id),
-              lacking_count > group.code.parity_count)
-        << "lacking_count=" << lacking_count;
-  }
-}
-
-TEST(LastCopyHoldersTest, UnresponsiveFormerHolderMayHaveWhatNewMembersLack) {
-  check_unresponsive_former_holder(/*has_pending_stripes=*/true);
-}
-
-TEST(LastCopyHoldersTest, UnresponsiveDrainingHolderWithPartitionsMayHaveWhatNewMembersLack) {
-  check_unresponsive_former_holder(/*has_pending_stripes=*/false);
-}
-
-// The former holders share no partition or group, so only their fragments can protect them.
-TEST(LastCopyHoldersTest, ThirdUnresponsiveNodeMayHaveWhatJoinedMembersLack) {
-  StripeCluster cluster({.store_node_count = 8});
-  PartitionTable table = cluster.read_table();
-  const auto index = static_cast<GroupIndex>(table.groups.size() - 1);
-  const StripeGroup& group = table.groups[index];
-  std::map<NodeId, StoreNodeStatus> nodes = cluster.read_status().nodes;
-  for (size_t position = 0; position <= group.code.parity_count; ++position) {
-    nodes[group.members[position]].report.mutable_stripes()->add_moving_groups(index);
-  }
-  for (uint32_t count = 1; count <= group.code.parity_count + 1; ++count) {
-    const NodeId former_id{100 + count};
-    table.members[former_id] = {};
-    serialize_inventory({{count, InventoryEntry{.synchronized_version = table.version}}},
-                        *nodes[former_id].report.mutable_inventory());
-    EXPECT_EQ(find_last_copy_holders(table, nodes).value().contains(former_id),
-              count > group.code.parity_count)
-        << "count=" << count;
-  }
-}
-
-TEST(LastCopyHoldersTest, LossThatIsPublishedDuringAnUpdateOfTheTableCounts) {
-  StoreCluster cluster;
-  const PartitionTable table = cluster.read_table();
-  const auto& owners = table.entries[0].owners;
-  std::map<NodeId, PartitionInventory> inventories;
-  for (const NodeId id : owners) inventories[id][0] = {.synchronized_version = table.version};
-  inventories[owners[0]][0].loss_version = table.version;
-  const PartitionTable next =
-      compute_next_table(table, table.members, inventories, table.layout).value();
-  ASSERT_EQ(next.entries[0].lost_copy_count, 1);
-  inventories[owners[1]][0].loss_version = table.version;
-
-  std::map<NodeId, StoreNodeStatus> nodes;
-  for (const auto& [id, member] : table.members) {
-    nodes[id].is_responsive = true;
-    serialize_inventory(inventories[id], *nodes[id].report.mutable_inventory());
-  }
-  EXPECT_TRUE(find_last_copy_holders(next, nodes).value().contains(owners[2]));
-  const auto last = compute_next_table(next, next.members, inventories, next.layout);
-  EXPECT_EQ(last.value_or(next).entries[0].lost_copy_count, 2);
-}
-
-// The three have been drained of their partitions. A removed node sends no report.
-TEST(LastCopyHoldersTest, ThirdRunningFormerHolderIsNeededAfterTheRemovalOfTwo) {
-  StripeCluster cluster({.store_node_count = 8});
-  PartitionTable table = cluster.read_table();
-  const auto index = static_cast<GroupIndex>(table.groups.size() - 1);
-  const StripeGroup& group = table.groups[index];
-  std::map<NodeId, StoreNodeStatus> nodes = cluster.read_status().nodes;
-  const std::array former_ids{NodeId{101}, NodeId{102}, NodeId{103}};
-  for (size_t position = 0; position < former_ids.size(); ++position) {
-    table.members[former_ids[position]].is_draining = true;
-    nodes[former_ids[position]].is_responsive = true;
-    nodes[former_ids[position]].report.mutable_inventory()->set_has_pending_stripes(true);
-    for (const NodeId id : {former_ids[position], group.members[position]}) {
-      nodes[id].report.mutable_stripes()->set_table_version(get_value(table.version));
-      nodes[id].report.mutable_stripes()->add_moving_groups(index);
-    }
-  }
-  const auto is_third_needed = [&] {
-    return find_last_copy_holders(table, nodes).value().contains(former_ids[2]);
-  };
-  nodes[former_ids[0]].is_responsive = false;
-  EXPECT_FALSE(is_third_needed());
-  nodes[former_ids[1]].is_responsive = false;
-  EXPECT_TRUE(is_third_needed());
-  nodes[former_ids[2]].is_responsive = false;
-  EXPECT_TRUE(is_third_needed());
-
-  // The table has dropped the two, but the reports predate it.
-  nodes[former_ids[2]].is_responsive = true;
-  table.version = get_next(table.version);
-  for (const NodeId id : std::span(former_ids).first(2)) {
-    table.members.erase(id);
-    nodes.erase(id);
-  }
-  EXPECT_TRUE(is_third_needed());
-}
 
 TEST(LastCopyHoldersTest, OnlyRemainingNodeIsNeededUntilANewOneHasItsObjects) {
   StoreCluster cluster({.store_node_count = 3});
@@ -131,7 +19,7 @@ TEST(LastCopyHoldersTest, OnlyRemainingNodeIsNeededUntilANewOneHasItsObjects) {
   const NodeId new_id = cluster.add_node().get_id();
   cluster.run_for(10s);
   ASSERT_TRUE(cluster.read_table().members.contains(new_id));
-  EXPECT_EQ(cluster.read_table().entries[0].lost_copy_count, 2);
+  EXPECT_EQ(cluster.read_status().ledger.get_partition(0).debts.size(), 2);
   ASSERT_OK(cluster.restart_node(new_id));
   cluster.run_for(1min);
   EXPECT_FALSE(cluster.read_status().last_copy_holders.contains(ids[2]));
@@ -256,23 +144,6 @@ TEST(LastCopyHoldersTest, StoppedMemberIsNeededAfterTwoReplacementsHaveRestarted
   check_third_member_beside_two_replacements(/*restarts_new_nodes=*/true);
 }
 
-TEST(LastCopyHoldersTest, ThreeNodesWithExcludedDevicesAreNeededUntilOneHasItAgain) {
-  StoreCluster cluster({.store_node_count = 6});
-  const std::vector<NodeId> ids = cluster.get_store_ids();
-  const auto restart_node = [&](NodeId id, bool has_excluded_device) {
-    cluster.get_cluster_options().node.has_excluded_device = has_excluded_device;
-    EXPECT_OK(cluster.restart_node(id));
-    cluster.run_for(1min);
-    return cluster.read_status().last_copy_holders;
-  };
-  EXPECT_TRUE(restart_node(ids[0], true).empty());
-  EXPECT_TRUE(restart_node(ids[1], true).empty());
-  EXPECT_EQ(restart_node(ids[2], true), std::set(ids.begin(), ids.begin() + 3));
-  cluster.get_store_host(ids[0]).kill();
-  EXPECT_TRUE(cluster.read_status().last_copy_holders.contains(ids[0]));
-  EXPECT_TRUE(restart_node(ids[0], false).empty());
-}
-
 TEST(LastCopyHoldersTest, TwoStoppedNodesAreNotNeededAfterARepairedLossAndTwoAdditions) {
   StripeCluster cluster;
   ASSERT_OK(cluster.put(cluster.create_objects(200)));
@@ -285,11 +156,8 @@ TEST(LastCopyHoldersTest, TwoStoppedNodesAreNotNeededAfterARepairedLossAndTwoAdd
     ASSERT_OK(cluster.restart_node(cluster.add_node().get_id()));
   }
   cluster.run_for(30s);
-  expect_known_failure("is protected", [&] {
-    return cluster.read_status().last_copy_holders.contains(ids[1])
-               ? absl::FailedPreconditionError("one of two stopped nodes is protected")
-               : Status();
-  });
+  const std::set<NodeId> needed_ids = cluster.read_status().last_copy_holders;
+  for (const NodeId id : {ids[1], ids[2]}) EXPECT_FALSE(needed_ids.contains(id));
 }
 
 TEST(LastCopyHoldersTest, TwoStoppedMembersAreNotNeededAfterRepairedOnesHaveRestarted) {

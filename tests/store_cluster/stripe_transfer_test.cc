@@ -205,7 +205,7 @@ TEST(StripeTransferTest, OnlyAnUnusedVictimIsRetried) {
 }
 
 // Two holders of a 2+2 stripe are draining, and their successors are full. They are rolled back,
-// and once the cluster is healthy again, so are the other two.
+// and once the stripe is complete again, so are the other two.
 TEST(StripeTransferTest, DuplicateSurvivesRollbacksDuringAStalledHandoff) {
   expect_rule_is_necessary("stripe.former_holder_merges_marks", "lacks redundancy", [] {
     StripeCluster cluster({.store_node_count = 4});
@@ -242,8 +242,9 @@ TEST(StripeTransferTest, DuplicateSurvivesRollbacksDuringAStalledHandoff) {
       }
       VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
       cluster.run_for(20s);
-      EXPECT_EQ(cluster.read_status().degraded_group_count, 0);
-      EXPECT_EQ(cluster.read_status().under_replicated_partition_count, 0);
+      // The group keeps the debts of the rolled-back nodes until the handoff ends.
+      EXPECT_TRUE(cluster.read_status().under_replicated_partitions.none());
+      EXPECT_OK(cluster.check_redundancy(blocks));
     }
     VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_collection(epoch, {}).wait_for_value()));
     return cluster.check_redundancy(blocks);

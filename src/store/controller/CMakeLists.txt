@@ -1,1 +1,1 @@
-varve_add_library(varve_store_protocol)
+varve_add_library(varve_store_compat)

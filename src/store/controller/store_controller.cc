@@ -4,9 +4,10 @@
 
 #include "base/safety_rule.h"
 #include "meta/transaction_limits.h"
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
+#include "store/controller/ledger_access.h"
 #include "store/controller/table_update.h"
 #include "store/placement/placement_view.h"
 #include "store/protocol/store_protocol.h"
@@ -21,19 +22,6 @@ constexpr Duration max_update_interval = 5s;
 // Each departure adds a comparison to the transaction that updates the table.
 constexpr size_t max_departure_count = meta::max_guarded_operation_count - 2;
 constexpr Duration scrub_poll_timeout = 10s;
-
-using InventoryRecords = std::map<NodeId, meta::Versioned<InventoryRecord>>;
-
-Task<Result<InventoryRecords>> read_inventory_records(meta::MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult list, co_await meta.list(inventory_key_prefix));
-  InventoryRecords records;
-  for (const meta::KeyValue& entry : list.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(auto record, meta::parse_versioned<InventoryRecord>(entry));
-    const NodeId id{record.value.node_id()};
-    records.emplace(id, std::move(record));
-  }
-  co_return records;
-}
 
 std::map<NodeId, meta::NodeRecord> get_store_nodes(const meta::Membership& membership) {
   std::map<NodeId, meta::NodeRecord> nodes = membership.get_nodes();
@@ -66,33 +54,18 @@ Task<Result<StoreReport>> request_report(meta::NodeContext context, std::string 
 
 // Adds the inventory in etcd of the members and the lost nodes that have sent no report.
 Task<Status> add_unresponsive_nodes(meta::NodeContext context, const PartitionTable& table,
+                                    meta::Revision revision,
                                     std::map<NodeId, StoreNodeStatus>& nodes) {
   std::set<NodeId> unresponsive_ids = list_possible_holders(table, context.membership);
   std::erase_if(unresponsive_ids, [&](NodeId id) { return nodes.contains(id); });
   if (unresponsive_ids.empty()) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
-                            co_await read_inventory_records(context.meta));
+                            co_await read_inventory_records(context.meta, revision));
   for (const NodeId id : unresponsive_ids) {
+    *nodes[id].report.mutable_stripes() = records[id].value.stripes();
     *nodes[id].report.mutable_inventory() = std::move(records[id].value);
   }
   co_return Status();
-}
-
-// Includes the nodes that have dropped the role store after a loss, if that can affect the status.
-Task<Result<size_t>> count_removed_nodes(meta::NodeContext context, const PartitionTable& table) {
-  InventoryRecords records;
-  if (std::ranges::any_of(table.entries, [](const PartitionEntry& entry) {
-        return entry.lost_copy_count >= copy_count;
-      })) {
-    VARVE_CO_ASSIGN_OR_RETURN(records, co_await read_inventory_records(context.meta));
-  }
-  size_t count = 0;
-  for (const auto& [id, node] : context.membership.get_nodes()) {
-    if (node.store_address().empty() ? records[id].value.released_loss_version() > 0
-                                     : node.is_removed())
-      ++count;
-  }
-  co_return count;
 }
 
 Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, NodeId id,
@@ -116,13 +89,15 @@ Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, Node
 }  // namespace
 
 Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layout) {
-  std::vector<std::string> keys{partition_table_key, last_loss_report_key};
+  std::vector<std::string> keys{partition_table_key, ledger_key};
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context.meta.get_many(std::move(keys)));
-  const meta::KeyValue& entry = entries[0];
-  const meta::KeyValue& last_loss_report = entries[1];
-  VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(entry));
-  VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
-                            co_await read_inventory_records(context.meta));
+  const meta::KeyValue& table_entry = entries[0];
+  const meta::KeyValue& ledger_entry = entries[1];
+  VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(table_entry));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      InventoryRecords records,
+      co_await read_inventory_records(context.meta,
+                                      std::max(table_entry.revision, ledger_entry.revision)));
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   std::map<NodeId, TableMember> members = select_members(context.membership, records);
 
@@ -136,38 +111,43 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
       members.emplace(id, member);
     }
   }
-  std::map<NodeId, PartitionInventory> inventory;
-  const std::set<NodeId> holder_ids = list_possible_holders(table, context.membership);
-  for (const auto& [id, record] : records) {
-    if (!holder_ids.contains(id) && !members.contains(id)) continue;
-    VARVE_CO_ASSIGN_OR_RETURN(inventory[id], parse_inventory(record.value));
-  }
-  // A node without partitions reports no loss. Only a new version makes the members of a group
-  // compare again, and so restore the stripes that the returned fragments have made decodable.
-  const bool needs_new_version = std::ranges::any_of(table.members, [&](const auto& member) {
-    const meta::Versioned<InventoryRecord>& record = records[member.first];
-    return record.revision > entry.revision && record.value.has_returned_device() &&
-           record.value.has_pending_stripes();
-  });
-  const std::optional<PartitionTable> next =
-      co_await run_in_worker([layout, needs_new_version, table = std::move(table),
-                              members = std::move(members), inventory = std::move(inventory)] {
-        std::optional<PartitionTable> result =
-            compute_next_table(table, members, inventory, layout);
-        if (!result && needs_new_version) result.emplace(table).version = get_next(table.version);
-        return result;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      ClusterHoldings holdings,
+      parse_holdings(records, list_possible_holders(table, context.membership)));
+  VARVE_CO_ASSIGN_OR_RETURN(RedundancyLedger ledger, load_ledger(ledger_entry, table, holdings));
+  const PlacementUpdate update =
+      co_await run_in_worker([layout, table = std::move(table), ledger = std::move(ledger),
+                              members = std::move(members), holdings = std::move(holdings)] {
+        return compute_placement_update(table, ledger, members, holdings, layout);
       });
-  if (!next) co_return Status();
-  transaction.require_revision(last_loss_report_key, last_loss_report.revision);
-  transaction.put(partition_table_key, entry.revision, next->serialize());
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                            co_await context.meta.commit(std::move(transaction)));
+
+  // Nodes of the previous release do not publish what clears the debts of a stripe group.
+  const bool has_ledger =
+      ledger_entry.exists() || context.membership.has_version(meta::ClusterVersion::v3);
+  std::string ledger_value = update.ledger.serialize();
+  if (update.table) {
+    transaction.put(partition_table_key, table_entry.revision, update.table->serialize());
+  } else if (has_ledger && ledger_value != ledger_entry.value) {
+    transaction.require_revision(partition_table_key, table_entry.revision);
+  } else {
+    co_return Status();
+  }
+  if (has_ledger) {
+    transaction.put(ledger_key, ledger_entry.revision, std::move(ledger_value));
+  } else {
+    transaction.require_revision(ledger_key, ledger_entry.revision);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::CommitResult result,
+      co_await meta::commit_transaction(context.meta, {}, std::move(transaction)));
   if (!result.is_applied) {
     co_return make_error(StatusCode::kAborted, "the inputs of table_version={} have changed",
-                         next->version);
+                         update.ledger.table_version);
   }
-  spdlog::info("updated the partition table: version={} member_count={}", next->version,
-               next->members.size());
+  if (update.table) {
+    spdlog::info("updated the partition table: version={} member_count={}", update.table->version,
+                 update.table->members.size());
+  }
   co_return Status();
 }
 
@@ -180,6 +160,7 @@ Task<> maintain_partition_table(meta::NodeContext context, BlockLayout layout) {
   };
   // Watching the table too undoes an update by a former controller that had stale inputs.
   const meta::PrefixWatcher table_watcher(context.meta, partition_table_key, request_update);
+  const meta::PrefixWatcher ledger_watcher(context.meta, ledger_key, request_update);
   const meta::PrefixWatcher node_watcher(context.meta, meta::node_key_prefix, request_update);
   const meta::PrefixWatcher inventory_watcher(context.meta, inventory_key_prefix, request_update);
   while (true) {
@@ -206,18 +187,23 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
     if (report->ok()) nodes[id] = {.is_responsive = true, .report = *std::move(*report)};
     ++report;
   }
-  std::vector<std::string> keys{partition_table_key};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await meta::read_current_values(context.meta, std::move(keys)));
-  VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(entries.front()));
-  VARVE_CO_RETURN_IF_ERROR(co_await add_unresponsive_nodes(context, table, nodes));
+  const std::vector<std::string> keys{partition_table_key, ledger_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshot,
+                            co_await context.meta.get_current_snapshot(keys));
+  VARVE_CO_ASSIGN_OR_RETURN(const PartitionTable table, PartitionTable::parse(snapshot.entries[0]));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await add_unresponsive_nodes(context, table, snapshot.revision, nodes));
   for (const auto& [id, record] : context.membership.get_nodes()) {
     if (nodes.contains(id)) nodes[id].failure_domain = get_failure_domain(id, record);
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const size_t removed_node_count,
-                            co_await count_removed_nodes(context, table));
-  VARVE_CO_ASSIGN_OR_RETURN(StoreStatus status,
-                            compute_store_status(table, std::move(nodes), removed_node_count));
+  ClusterHoldings holdings;
+  for (const auto& [id, node] : nodes) {
+    VARVE_CO_ASSIGN_OR_RETURN(holdings[id],
+                              NodeHoldings::parse(node.report.inventory(), node.report.stripes()));
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(RedundancyLedger ledger,
+                            load_ledger(snapshot.entries[1], table, holdings));
+  StoreStatus status = compute_store_status(table, std::move(ledger), holdings, std::move(nodes));
   // A report is ahead of etcd, by which a drained node is judged once it has stopped.
   for (auto& [id, node] : status.nodes) {
     if (!node.is_drained) continue;

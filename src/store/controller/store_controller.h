@@ -15,9 +15,9 @@ struct ScrubSummary {
 
 // The cluster-wide operations on the store. Any node may run them, also several nodes at once.
 
-// Brings the partition table up to date with context.membership and with the losses that nodes
-// have reported. Creates the table once there are three store nodes. Stripes begin at cluster
-// version 2.
+// Brings the partition table and the ledger up to date with context.membership and with the losses
+// that nodes have reported. Creates the table once there are three store nodes. Stripes begin at
+// cluster version 2.
 Task<Status> update_partition_table(meta::NodeContext context,
                                     BlockLayout layout = BlockLayout::replicas);
 // Calls update_partition_table whenever its inputs change, and never returns. The controller runs

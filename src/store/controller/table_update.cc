@@ -2,7 +2,7 @@
 
 #include "store/controller/group_assignment.h"
 #include "store/controller/partition_assignment.h"
-#include "store/placement/unrepaired_losses.h"
+#include "store/placement/ledger_update.h"
 
 namespace varve::store {
 
@@ -15,23 +15,21 @@ struct HolderSummary {
   bool is_repairing = false;                     // After the last loss that the table has.
   bool is_comparing = false;                     // After the last restart that the table has.
   bool has_lost_holder = false;                  // A node that left an earlier table.
-  UnrepairedLosses unrepaired;
 };
 
-std::vector<HolderSummary> summarize_holders(
-    const PartitionTable& table, const std::map<NodeId, TableMember>& next_members,
-    const std::map<NodeId, PartitionInventory>& inventory) {
+std::vector<HolderSummary> summarize_holders(const PartitionTable& table,
+                                             const std::map<NodeId, TableMember>& next_members,
+                                             const ClusterHoldings& holdings) {
   std::vector<HolderSummary> summaries(partition_count);
-  for (const auto& [id, node_inventory] : inventory) {
+  for (const auto& [id, node] : holdings) {
     const bool is_member = next_members.contains(id);
     const bool is_lost = !is_member && !table.members.contains(id);
-    for (const auto& [partition, inventory_entry] : node_inventory) {
+    for (const auto& [partition, inventory_entry] : node.partitions) {
       const PartitionEntry& entry = table.entries[partition];
       HolderSummary& summary = summaries[partition];
       summary.has_lost_holder |= is_lost;
       if (is_lost) continue;
       if (!is_member || inventory_entry.has_unrecorded_loss(entry)) ++summary.loss_count;
-      summary.unrepaired.add_member(inventory_entry, entry);
       summary.is_repairing |= inventory_entry.synchronized_version < entry.loss_version;
       summary.is_comparing |= inventory_entry.synchronized_version < entry.restart_version;
       if (!inventory_entry.has_unrecorded_restart(entry)) continue;
@@ -56,9 +54,10 @@ void record_restart(const HolderSummary& holders, TableVersion version, Partitio
 
 }  // namespace
 
-std::optional<PartitionTable> compute_next_table(
-    const PartitionTable& table, std::map<NodeId, TableMember> members,
-    const std::map<NodeId, PartitionInventory>& inventory, BlockLayout layout) {
+std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
+                                                 std::map<NodeId, TableMember> members,
+                                                 const ClusterHoldings& holdings,
+                                                 BlockLayout layout) {
   const bool is_first_table = table.version == TableVersion{};
   if (is_first_table && members.size() < copy_count) return std::nullopt;
   PartitionTable next = table;
@@ -68,7 +67,7 @@ std::optional<PartitionTable> compute_next_table(
   next.layout = layout;
   assign_stripe_groups(table, next);
 
-  const std::vector<HolderSummary> summaries = summarize_holders(table, next.members, inventory);
+  const std::vector<HolderSummary> summaries = summarize_holders(table, next.members, holdings);
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     const PartitionEntry& previous_entry = table.entries[partition];
     PartitionEntry& entry = next.entries[partition];
@@ -81,7 +80,6 @@ std::optional<PartitionTable> compute_next_table(
         !is_first_table) {
       holders.loss_count = std::max(holders.loss_count, 1U);
     }
-    entry.lost_copy_count = std::max(entry.lost_copy_count, holders.unrepaired.get_count());
     if (holders.loss_count > 0) {
       entry.loss_version = next.version;
       // After the loss of every copy, no repair is complete while a lost holder may return.
@@ -98,6 +96,26 @@ std::optional<PartitionTable> compute_next_table(
     return std::nullopt;
   }
   return next;
+}
+
+PlacementUpdate compute_placement_update(const PartitionTable& table, RedundancyLedger ledger,
+                                         std::map<NodeId, TableMember> members,
+                                         const ClusterHoldings& holdings, BlockLayout layout) {
+  std::optional<PartitionTable> next =
+      compute_next_table(table, std::move(members), holdings, layout);
+  record_debts(ledger, table, next ? *next : table, holdings);
+  clear_repaired_debts(ledger, table, next ? *next : table, holdings);
+  // A node that reports a loss may also have brought fragments back. Only a new version makes the
+  // members of a group compare again, and so restore the stripes that have become decodable.
+  const bool has_new_loss = std::ranges::any_of(holdings, [&](const auto& node) {
+    return table.members.contains(node.first) && !table.groups.empty() &&
+           std::ranges::count(node.second.losses, table.version, &ReportedLoss::table_version) > 0;
+  });
+  if (!next && (has_new_loss || ledger.get_last_event_version() > table.version)) {
+    next.emplace(table).version = get_next(table.version);
+  }
+  ledger.table_version = next ? next->version : table.version;
+  return {std::move(next), std::move(ledger)};
 }
 
 }  // namespace varve::store

@@ -1,15 +1,27 @@
 #pragma once
 
-#include "store/placement/partition_inventory.h"
+#include "store/placement/node_holdings.h"
+#include "store/placement/redundancy_ledger.h"
 
+// The decisions of the controller. Thread: any; they are pure computation.
 namespace varve::store {
 
-// Returns the successor of table for members, or nullopt if it needs none. inventory has an element
-// for each node that has published its inventory and may still hold objects. Thread: any; it is
-// pure computation.
-std::optional<PartitionTable> compute_next_table(
-    const PartitionTable& table, std::map<NodeId, TableMember> members,
-    const std::map<NodeId, PartitionInventory>& inventory,
-    BlockLayout layout = BlockLayout::replicas);
+// Returns the successor of table for members, or nullopt if it needs none.
+std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
+                                                 std::map<NodeId, TableMember> members,
+                                                 const ClusterHoldings& holdings,
+                                                 BlockLayout layout = BlockLayout::replicas);
+
+// One transaction must write both.
+struct PlacementUpdate {
+  std::optional<PartitionTable> table;  // Absent if the table is unchanged.
+  RedundancyLedger ledger;
+};
+
+// Like compute_next_table, and also updates the ledger of table. holdings must be from one snapshot
+// that is at least as new as table.
+PlacementUpdate compute_placement_update(const PartitionTable& table, RedundancyLedger ledger,
+                                         std::map<NodeId, TableMember> members,
+                                         const ClusterHoldings& holdings, BlockLayout layout);
 
 }  // namespace varve::store

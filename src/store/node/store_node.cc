@@ -25,12 +25,13 @@ struct StoreNode::Components {
         repairer(context, *store, placement, admission, service, copier, options),
         stripes(context, *store, placement, options),
         scrubber(context, *store, placement, admission, copier, stripes, options),
-        publisher(context, *store, placement, options, signal, admission, offsets,
-                  stripes.repairer) {}
+        publisher(context, *store, placement, options, signal, admission, offsets) {}
 
   Task<Result<StoreReport>> create_report(StoreReportRequest /*request*/) {
     const uint64_t unique_bytes = co_await stripes.unique_bytes.estimate_unique_bytes();
     admission.observe_store();
+    // The health is ok only once the controller has seen the end of a repair in etcd.
+    if (admission.is_publication_due()) signal.request_publication();
     const StoreUsage usage = store->get_usage();
     StoreReport report;
     *report.mutable_inventory() = admission.get_current_record();
@@ -43,6 +44,9 @@ struct StoreNode::Components {
     report.set_available_bytes(usage.available_bytes);
     report.set_is_full(usage.is_full);
     report.set_is_refilling(refill_guard.is_refilling());
+    for (const PartitionIndex partition : repairer.list_spread_partitions()) {
+      report.add_spread_partitions(partition);
+    }
     report.set_repaired_bytes(copier.get_sent_bytes());
     report.set_requested_object_count(service.get_requested_object_count());
     report.set_probed_object_count(copier.get_probed_object_count());

@@ -6,9 +6,6 @@
 namespace varve::store {
 
 inline constexpr const char* inventory_key_prefix = "store/holdings/";
-// Written with each loss that a start reports, and compared by each update of the partition table,
-// which would otherwise pass a loss that it has not counted.
-inline constexpr const char* last_loss_report_key = "store/last_loss_report";
 std::string get_inventory_key(NodeId id);
 
 // The state of one partition of which a node may hold objects.

@@ -45,7 +45,8 @@ struct PartitionEntry {
   TableVersion change_version{};
   // When a copy was last lost; at most change_version.
   TableVersion loss_version{};
-  // The holders that have lost copies since the last complete repair. It only orders the repairs.
+  // About how many copies were lost since the last complete repair. It orders the repairs, and is
+  // the only history of a table without a ledger.
   uint32_t lost_copy_count = 0;
   // When a holder last restarted, and so may have been rolled back. Each holder that was
   // synchronized earlier copies the objects of the puts from comparison_start on.

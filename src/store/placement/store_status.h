@@ -2,13 +2,15 @@
 
 #include <set>
 
-#include "store/placement/partition_table.h"
-#include "store/placement/store_records.pb.h"
+#include "store/placement/node_holdings.h"
+#include "store/placement/redundancy_ledger.h"
 
 namespace varve::store {
 
 struct StoreNodeStatus {
-  // False if the node did not respond; report then has only its inventory, from etcd.
+  bool is_usable() const { return is_responsive && !report.inventory().has_failed_device(); }
+
+  // False if the node did not respond; report then has only its inventory and stripes, from etcd.
   bool is_responsive = false;
   StoreReport report;
   uint32_t owned_partition_count = 0;
@@ -38,30 +40,30 @@ struct StoreStatus {
   // Stripe groups that may lack fragments, and those with any outstanding work. The counts of
   // partitions include them.
   uint32_t degraded_group_count = 0, pending_group_count = 0;
-  // Nothing is under-replicated, and no lost node may hold a last copy. Until the refilled nodes
-  // have recorded that in etcd, their partitions still count as under-replicated.
+  // Nothing is under-replicated. Until the refilled nodes have recorded that in etcd, their
+  // partitions still count as under-replicated.
   bool is_repair_complete = false;
   // At least three nodes accept puts.
   bool is_writable = false;
   // Partitions and stripe groups of which some objects may need a node that is unusable or lost.
   size_t unreadable_partition_count = 0;
-  std::set<NodeId> last_copy_holders;  // The result of find_last_copy_holders.
+  // Every object stays readable if any this many further nodes are destroyed.
+  int spare_loss_count = partition_code.parity_count;
+  std::set<NodeId> last_copy_holders;  // The removal of each may lose data.
   // The nodes, lost ones included, whose last start left out a failed device.
   std::set<NodeId> excluded_device_node_ids;
   std::set<NodeId> returned_device_node_ids;  // See InventoryRecord.has_returned_device.
-  // The partitions of which three holders have lost data or been removed without a complete repair
-  // in between, each with the version at the last of those losses. Repair cannot tell what is gone.
-  std::map<PartitionIndex, TableVersion> total_loss_versions;
+  // Includes the losses and removals that the controller has yet to record.
+  RedundancyLedger ledger;
   // One line for each condition that repair is waiting for.
   std::vector<std::string> blocking_conditions;
   std::map<NodeId, StoreNodeStatus> nodes;  // The table's members.
 };
 
-// nodes has is_responsive and report of each member of table, and the inventory of the lost nodes
-// that may still return. Read table after the reports. removed_node_count is the number of store
-// nodes that have ever been removed.
-Result<StoreStatus> compute_store_status(const PartitionTable& table,
-                                         std::map<NodeId, StoreNodeStatus> nodes,
-                                         size_t removed_node_count = 0);
+// nodes has is_responsive and report of each member of table, and of the lost nodes that may still
+// return. holdings are parsed from those reports. Read table and its ledger after the reports.
+StoreStatus compute_store_status(const PartitionTable& table, RedundancyLedger ledger,
+                                 const ClusterHoldings& holdings,
+                                 std::map<NodeId, StoreNodeStatus> nodes);
 
 }  // namespace varve::store

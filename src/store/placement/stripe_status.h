@@ -1,12 +1,11 @@
 #pragma once
 
-#include "store/placement/store_status.h"
+#include "store/placement/redundancy_summary.h"
 
 namespace varve::store {
 
-// Adds the stripe groups of table to status, whose nodes and partitions are complete. lost_ids are
-// the nodes that have left table and may still return.
-void add_stripe_status(const PartitionTable& table, const std::set<NodeId>& lost_ids,
-                       StoreStatus& status);
+// Adds the stripe groups of table to status, whose nodes, ledger and partitions are complete.
+void add_stripe_status(const PartitionTable& table, const ClusterHoldings& holdings,
+                       RedundancySummary& summary, StoreStatus& status);
 
 }  // namespace varve::store

@@ -23,6 +23,19 @@ Task<Result<bool>> has_objects(LocalStore& store, PartitionIndex partition) {
   co_return false;
 }
 
+// In a small store one index page spans many partitions, so the estimate has bytes in partitions
+// that the node does not hold.
+std::vector<PartitionSize> estimate_held_sizes(const LocalStore& store,
+                                               const PartitionInventory& inventory) {
+  std::vector<PartitionSize> sizes = store.estimate_partition_sizes();
+  double held_bytes = 0;
+  for (const auto& [partition, entry] : inventory) held_bytes += sizes[partition].byte_count;
+  const double scale = store.get_usage().live_bytes / std::max(held_bytes, 1.0);
+  for (PartitionSize& size : sizes)
+    size.byte_count = static_cast<uint64_t>(size.byte_count * scale);
+  return sizes;
+}
+
 std::span<const NodeId> get_receivers(const PartitionEntry& entry, size_t target) {
   const std::span<const NodeId> owners = entry.owners;
   return target == handoff_target ? owners : owners.subspan(target, 1);
@@ -64,6 +77,29 @@ uint64_t Repairer::estimate_remaining_bytes() const {
     byte_count += repair.byte_count * repair.estimate_remaining_fraction();
   }
   return static_cast<uint64_t>(byte_count);
+}
+
+std::vector<PartitionIndex> Repairer::list_spread_partitions() const {
+  const PartitionTable& table = *placement_.get_table();
+  std::vector<PartitionIndex> partitions;
+  if (!table.members.contains(context_.node_id)) return partitions;
+  const std::string& own_domain = table.members.at(context_.node_id).failure_domain;
+  for (const auto& [partition, repair] : repairs_) {
+    const PartitionEntry& entry = table.entries[partition];
+    if (repair.is_owner || repair.table_version < entry.change_version ||
+        entry.has_unassigned_slot() ||
+        service_.has_write_after(partition, repair.last_write_number)) {
+      continue;
+    }
+    for (size_t target = 0; target < copy_count; ++target) {
+      if (table.members.at(entry.owners[target]).failure_domain == own_domain ||
+          !repair.is_done(target))
+        continue;
+      partitions.push_back(partition);
+      break;
+    }
+  }
+  return partitions;
 }
 
 // A crash or a rollback can undo a drop after its partition has been released.
@@ -132,7 +168,7 @@ void Repairer::plan_repairs(const PartitionTable& table,
     if (is_owner && inventory_entry.synchronized_version >= entry.change_version) {
       repair.comparison_start = entry.comparison_start;
     } else {
-      if (sizes.empty()) sizes = store_.estimate_partition_sizes();
+      if (sizes.empty()) sizes = estimate_held_sizes(store_, admission_.get_inventory());
       size = sizes[partition];
     }
     repair.byte_count = size.byte_count;

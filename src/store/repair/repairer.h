@@ -22,6 +22,8 @@ class Repairer {
   RepairProgress estimate_progress() const {
     return rate_.estimate_progress(estimate_remaining_bytes());
   }
+  // See StoreReport.spread_partitions.
+  std::vector<PartitionIndex> list_spread_partitions() const;
 
  private:
   using Targets = std::bitset<target_count>;

@@ -26,10 +26,11 @@ PartitionAdmission::PartitionAdmission(meta::NodeContext context, LocalStore& st
       create_stripe_report_(std::move(create_stripe_report)) {}
 
 Status PartitionAdmission::load_record(const InventoryRecord& record) {
-  VARVE_ASSIGN_OR_RETURN(inventory_, parse_inventory(record));
+  VARVE_ASSIGN_OR_RETURN(NodeHoldings holdings, NodeHoldings::parse(record, {}));
+  losses_ = std::move(holdings.losses);
+  inventory_ = std::move(holdings.partitions);
   has_returned_device_ = !options_.has_excluded_device &&
                          (record.has_excluded_device() || record.has_returned_device());
-  released_loss_version_ = TableVersion{record.released_loss_version()};
   return {};
 }
 
@@ -44,8 +45,8 @@ void PartitionAdmission::report_startup_finding(const StartupFinding& finding) {
   }
   observe_store();
   // The directories may include one that the previous process did not list, or left out unrecorded.
-  has_returned_device_ |=
-      has_unknown_losses() && !options_.has_excluded_device && store_.get_usage().object_count > 0;
+  has_returned_device_ |= damaged_partitions_.all() && !options_.has_excluded_device &&
+                          store_.get_usage().object_count > 0;
 }
 
 std::vector<PartitionIndex> PartitionAdmission::get_held_partitions() const {
@@ -61,10 +62,15 @@ InventoryRecord PartitionAdmission::get_current_record() const {
     if (requested_partitions_[partition] && has_unpublished_loss(partition))
       inventory.try_emplace(partition);
   }
+  ReportedLoss loss{unpublished_loss_version, {}, damaged_groups_ | publication_.damaged_groups};
   for (auto& [partition, inventory_entry] : inventory) {
-    if (has_unpublished_loss(partition)) inventory_entry.loss_version = unpublished_loss_version;
+    if (!has_unpublished_loss(partition)) continue;
+    inventory_entry.loss_version = unpublished_loss_version;
+    loss.partitions.set(partition);
   }
-  return create_record(inventory);
+  InventoryRecord record = create_record(inventory);
+  if (loss.partitions.any() || loss.groups.any()) *record.add_losses() = serialize_loss(loss);
+  return record;
 }
 
 InventoryRecord PartitionAdmission::create_record(const PartitionInventory& inventory) const {
@@ -73,7 +79,7 @@ InventoryRecord PartitionAdmission::create_record(const PartitionInventory& inve
   record.set_has_failed_device(has_failed_device_);
   record.set_has_excluded_device(options_.has_excluded_device);
   record.set_has_returned_device(has_returned_device_);
-  record.set_released_loss_version(get_value(released_loss_version_));
+  for (const ReportedLoss& loss : losses_) *record.add_losses() = serialize_loss(loss);
   record.set_has_pending_stripes(had_pending_stripes_);
   serialize_inventory(inventory, record);
   return record;
@@ -110,13 +116,14 @@ void PartitionAdmission::release_partition(PartitionIndex partition) {
       inventory_entry.has_unrecorded_restart(entry)) {
     return;
   }
-  released_loss_version_ = std::max(released_loss_version_, inventory_entry.loss_version);
   inventory_.erase(partition);
   admitted_partitions_.reset(partition);
   has_inventory_changed_ = true;
 }
 
 void PartitionAdmission::set_synchronized_version(PartitionIndex partition, TableVersion version) {
+  // The repair may have skipped a damaged copy, so etcd must not have its end without that loss.
+  report_losses(store_.take_loss_report());
   InventoryEntry& inventory_entry = inventory_.at(partition);
   // A node that has lost its own copies has not repaired the earlier losses. The next table must
   // see that repair as incomplete, or lost_copy_count would restart at one.
@@ -180,7 +187,10 @@ void PartitionAdmission::report_losses(const LossReport& report) {
                report.hashes.size());
   damaged_copy_count_ += report.hashes.size();
   for (const Hash& hash : report.hashes) {
-    if (is_fragment_key(hash)) continue;
+    if (is_fragment_key(hash)) {
+      damaged_groups_.set(decode_fragment_key(hash).stripe_id.group_index);
+      continue;
+    }
     damaged_partitions_.set(get_partition(hash));
     damaged_hashes_.push_back(hash);
     if (damaged_hashes_.size() > max_damaged_hash_count) damaged_hashes_.pop_front();
@@ -196,6 +206,7 @@ std::vector<Hash> PartitionAdmission::get_damaged_hashes(size_t count) const {
 void PartitionAdmission::report_unknown_losses(std::string_view cause) {
   spdlog::warn("store may have lost data, since {}: node_id={}", cause, context_.node_id);
   damaged_partitions_.set();
+  damaged_groups_.set();
   signal_.request_publication();
 }
 
@@ -236,6 +247,34 @@ void PartitionAdmission::apply_pending_changes(const PartitionTable& table) {
   }
 }
 
+// Adds the unpublished losses, and forgets those that the ledger has counted: the controller that
+// wrote a table had read every loss that was reported before the previous one.
+void PartitionAdmission::update_losses(TableVersion version) {
+  std::erase_if(losses_,
+                [&](const ReportedLoss& loss) { return get_next(loss.table_version) < version; });
+  if (damaged_partitions_.none() && damaged_groups_.none()) return;
+  if (losses_.empty() || losses_.back().table_version != version) losses_.push_back({version});
+  losses_.back().partitions |= damaged_partitions_ & get_held_partition_set();
+  losses_.back().groups |= damaged_groups_;
+  has_inventory_changed_ = true;
+}
+
+bool PartitionAdmission::is_stripe_report_outdated(const StripeReport& report) const {
+  return !placement_.get_table()->groups.empty() &&
+         report.SerializeAsString() != stripe_report_.SerializeAsString();
+}
+
+bool PartitionAdmission::is_publication_due() const {
+  return has_inventory_changed_ || is_stripe_report_outdated(create_stripe_report_());
+}
+
+void PartitionAdmission::read_stripe_report() {
+  StripeReport report = create_stripe_report_();
+  if (!is_stripe_report_outdated(report)) return;
+  stripe_report_ = std::move(report);
+  has_inventory_changed_ = true;
+}
+
 PartitionSet PartitionAdmission::get_held_partition_set() const {
   PartitionSet partitions;
   for (const auto& [partition, inventory_entry] : inventory_) partitions.set(partition);
@@ -255,13 +294,17 @@ Task<> PartitionAdmission::save_losses() {
 
 std::optional<InventoryRecord> PartitionAdmission::begin_publication(const PartitionTable& table) {
   apply_pending_changes(table);
+  update_losses(table.version);
   publication_ = {.includes_inventory = std::exchange(has_inventory_changed_, false),
                   .held_partitions = get_held_partition_set(),
                   .damaged_partitions = std::exchange(damaged_partitions_, {}),
+                  .damaged_groups = std::exchange(damaged_groups_, {}),
                   .loss_count = reported_loss_count_};
   if (!publication_.includes_inventory) return std::nullopt;
   had_pending_stripes_ = has_pending_stripes();
-  return create_record(inventory_);
+  InventoryRecord record = create_record(inventory_);
+  if (!table.groups.empty()) *record.mutable_stripes() = stripe_report_;
+  return record;
 }
 
 void PartitionAdmission::confirm_publication() {
@@ -274,6 +317,7 @@ void PartitionAdmission::confirm_publication() {
 void PartitionAdmission::abort_publication() {
   const Publication publication = std::exchange(publication_, {});
   damaged_partitions_ |= publication.damaged_partitions;
+  damaged_groups_ |= publication.damaged_groups;
   has_inventory_changed_ |= publication.includes_inventory;
 }
 

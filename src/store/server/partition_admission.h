@@ -4,7 +4,7 @@
 
 #include "meta/cluster/node_context.h"
 #include "store/engine/local_store.h"
-#include "store/placement/partition_inventory.h"
+#include "store/placement/node_holdings.h"
 #include "store/placement/placement_view.h"
 #include "store/server/publication_signal.h"
 #include "store/server/startup_check.h"
@@ -57,18 +57,18 @@ class PartitionAdmission {
   // The calls of RecordPublisher. record is that of the previous process.
   Status load_record(const InventoryRecord& record);
   void report_startup_finding(const StartupFinding& finding);
-  bool has_unknown_losses() const { return damaged_partitions_.all(); }
   // Follows the first publication.
   void finish_startup() { tasks_.spawn(admit_owned_partitions()); }
   bool is_full() const { return is_full_; }
-  bool is_publication_due() const { return has_inventory_changed_; }
+  bool is_publication_due() const;
+  // Reads what the next publication says about stripes.
+  void read_stripe_report();
   // Makes the reported losses survive a restart.
   Task<> save_losses();
   // Returns the record to write under table, unless etcd has it. One of the next two calls follows.
   std::optional<InventoryRecord> begin_publication(const PartitionTable& table);
   void confirm_publication();
   void abort_publication();
-  bool is_publishing_losses() const { return publication_.damaged_partitions.any(); }
   // Makes this process admit nothing, because another has taken its node id.
   void stop_admission();
 
@@ -78,6 +78,7 @@ class PartitionAdmission {
     bool includes_inventory = false;
     PartitionSet held_partitions;
     PartitionSet damaged_partitions;
+    GroupSet damaged_groups;
     uint64_t loss_count = 0;
   };
 
@@ -85,11 +86,13 @@ class PartitionAdmission {
     return damaged_partitions_[partition] || publication_.damaged_partitions[partition];
   }
   bool has_pending_stripes() const;
+  bool is_stripe_report_outdated(const StripeReport& report) const;
   // Whether the node has yet to find, copy or hand off some of the objects that it started with.
   bool has_pending_repair() const;
   void request_inventory_publication();
   Task<> admit_owned_partitions();
   void apply_pending_changes(const PartitionTable& table);
+  void update_losses(TableVersion version);
   InventoryRecord create_record(const PartitionInventory& inventory) const;
   PartitionSet get_held_partition_set() const;
 
@@ -100,7 +103,8 @@ class PartitionAdmission {
   PublicationSignal& signal_;
   const std::function<StripeReport()> create_stripe_report_;
   PartitionInventory inventory_;
-  TableVersion released_loss_version_{};  // See InventoryRecord.
+  std::vector<ReportedLoss> losses_;  // See InventoryRecord.
+  StripeReport stripe_report_;
   uint64_t addition_count_ = 0;
   uint64_t damaged_copy_count_ = 0;
   std::deque<Hash> damaged_hashes_;
@@ -109,6 +113,7 @@ class PartitionAdmission {
   PartitionSet admitted_partitions_;   // In etcd for certain, and in inventory_.
   PartitionSet requested_partitions_;  // To be added by the next publication.
   PartitionSet damaged_partitions_;    // Their loss has yet to be published.
+  GroupSet damaged_groups_;            // Likewise.
   Publication publication_;
   bool has_inventory_changed_ = true;
   bool is_full_ = false;

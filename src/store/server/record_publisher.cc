@@ -3,8 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "meta/gc_epoch.h"
-#include "meta/transactions.h"
-#include "store/server/stripe_repairer.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::store {
 
@@ -20,7 +19,7 @@ constexpr size_t node_count_per_publish_interval = 50;
 RecordPublisher::RecordPublisher(meta::NodeContext context, LocalStore& store,
                                  PlacementView& placement, const StoreNodeOptions& options,
                                  PublicationSignal& signal, PartitionAdmission& admission,
-                                 DurableOffsetPublisher& offsets, StripeRepairer& stripe_repairer)
+                                 DurableOffsetPublisher& offsets)
     : context_(context),
       store_(store),
       placement_(placement),
@@ -28,7 +27,6 @@ RecordPublisher::RecordPublisher(meta::NodeContext context, LocalStore& store,
       signal_(signal),
       admission_(admission),
       offsets_(offsets),
-      stripe_repairer_(stripe_repairer),
       inventory_key_(get_inventory_key(context.node_id)),
       mark_key_(fmt::format("store/marks/{}", get_value(context.node_id))),
       full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))) {}
@@ -39,12 +37,6 @@ Task<Result<meta::Revision>> RecordPublisher::start(RefillGuard& refill_guard) {
     co_await sleep_for(etcd_retry_delay);
   }
   if (!status.ok()) co_return status;
-  // While another member is down, no comparison can tell lost fragments from unfinished stripes.
-  if (admission_.has_unknown_losses() && !admission_.get_inventory().empty()) {
-    for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
-      stripe_repairer_.add_lacking_group(index);
-    }
-  }
   std::optional<meta::Revision> revision;
   while (!(revision = co_await publish_records())) co_await sleep_for(conflict_retry_delay);
   has_started_ = true;
@@ -56,8 +48,8 @@ Task<Result<meta::Revision>> RecordPublisher::start(RefillGuard& refill_guard) {
 
 Task<Status> RecordPublisher::load_records(RefillGuard& refill_guard) {
   VARVE_CO_RETURN_IF_ERROR(co_await placement_.refresh());
-  const std::vector<std::string> keys{inventory_key_,     mark_key_,  full_key_,
-                                      meta::gc_epoch_key, refill_key, last_loss_report_key};
+  const std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, meta::gc_epoch_key,
+                                      refill_key};
   VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await context_.meta.get_current(keys));
   std::map<std::string, meta::KeyValue> entries;
   for (size_t index = 0; index < keys.size(); ++index) {
@@ -73,8 +65,6 @@ Task<Status> RecordPublisher::load_records(RefillGuard& refill_guard) {
                                !admission_.get_inventory().empty();
   VARVE_CO_RETURN_IF_ERROR(co_await refill_guard.admit_store(entries[refill_key], has_other_store));
 
-  for (const auto index : mark.value.lacking_groups()) stripe_repairer_.add_lacking_group(index);
-  stripe_repairer_.set_repaired_loss_version(TableVersion{mark.value.repaired_loss_version()});
   const StartupFinding finding = check_store_at_startup(store_, mark);
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
   store_.observe_epoch(static_cast<GcEpoch>(entries[meta::gc_epoch_key].revision));
@@ -92,9 +82,7 @@ Task<> RecordPublisher::publish_periodically() {
   while (!is_superseded_) {
     if (!signal_.is_requested) co_await signal_.has_request.wait_for(get_publish_interval());
     admission_.observe_store();
-    if (signal_.is_requested || admission_.is_publication_due() || offsets_.is_publication_due() ||
-        publishing_lacking_groups_ != stripe_repairer_.list_lacking_groups() ||
-        publishing_repaired_loss_version_ != stripe_repairer_.get_repaired_loss_version()) {
+    if (signal_.is_requested || admission_.is_publication_due() || offsets_.is_publication_due()) {
       while (!co_await publish_records() && !is_superseded_) {
         co_await sleep_for(conflict_retry_delay);
       }
@@ -104,10 +92,14 @@ Task<> RecordPublisher::publish_periodically() {
 
 Task<std::optional<meta::Revision>> RecordPublisher::publish_records() {
   signal_.is_requested = false;
+  // The offsets must cover the fragments that the report says this node has.
+  admission_.read_stripe_report();
   co_await offsets_.prepare_publication();
   co_await admission_.save_losses();
   const meta::Transaction transaction = create_transaction(*placement_.get_table());
-  const meta::CommitResult result = co_await meta::commit_until_settled(context_.meta, transaction);
+  // The transaction has no scope, and an inventory is far below etcd's limit on its size.
+  const meta::CommitResult result =
+      (co_await meta::commit_transaction(context_.meta, {}, transaction)).value();
   if (!result.is_applied) {
     admission_.abort_publication();
     handle_conflict(transaction, result);
@@ -130,17 +122,7 @@ meta::Transaction RecordPublisher::create_transaction(const PartitionTable& tabl
     // Orders this write against the table update that declares this node lost, and dates losses.
     transaction.require_revision(partition_table_key, table.revision);
   }
-  // The reports of a running node could be frequent enough to abort every update of the table.
-  if (!has_started_ && admission_.is_publishing_losses()) {
-    transaction.put(last_loss_report_key, revisions_[last_loss_report_key],
-                    std::to_string(get_value(context_.node_id)));
-  }
-  WriteMarkRecord mark = offsets_.create_record();
-  publishing_lacking_groups_ = stripe_repairer_.list_lacking_groups();
-  publishing_repaired_loss_version_ = stripe_repairer_.get_repaired_loss_version();
-  for (const GroupIndex index : publishing_lacking_groups_) mark.add_lacking_groups(index);
-  mark.set_repaired_loss_version(get_value(publishing_repaired_loss_version_));
-  transaction.put(mark_key_, revisions_[mark_key_], mark.SerializeAsString());
+  transaction.put(mark_key_, revisions_[mark_key_], offsets_.create_record().SerializeAsString());
   const meta::Revision full_revision = revisions_[full_key_];
   const bool has_full_key = full_revision != meta::Revision{};
   if (admission_.is_full() && !has_full_key) transaction.put(full_key_, full_revision, "1");

@@ -6,8 +6,6 @@
 
 namespace varve::store {
 
-class StripeRepairer;
-
 // Writes the etcd records of a store node: its inventory, its durable offsets and whether it is
 // full. Invariant: one transaction has all of them, so etcd never has the offsets of a rolled-back
 // store without the report of that loss. Thread: owned by one event loop.
@@ -15,8 +13,7 @@ class RecordPublisher {
  public:
   RecordPublisher(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                   const StoreNodeOptions& options, PublicationSignal& signal,
-                  PartitionAdmission& admission, DurableOffsetPublisher& offsets,
-                  StripeRepairer& stripe_repairer);
+                  PartitionAdmission& admission, DurableOffsetPublisher& offsets);
 
   // Compares the store with what the previous process published, and publishes the outcome.
   // Returns the revision of that write, or the refusal of refill_guard.
@@ -40,14 +37,10 @@ class RecordPublisher {
   PublicationSignal& signal_;
   PartitionAdmission& admission_;
   DurableOffsetPublisher& offsets_;
-  StripeRepairer& stripe_repairer_;
   const std::string inventory_key_, mark_key_, full_key_;
   bool has_started_ = false;
   // Another process has published under this node's id, so this one publishes and admits nothing.
   bool is_superseded_ = false;
-  // Of the last attempt.
-  std::vector<GroupIndex> publishing_lacking_groups_;
-  TableVersion publishing_repaired_loss_version_{};
   std::map<std::string, meta::Revision> revisions_;  // Of the keys that this node writes.
   TaskGroup tasks_;
 };

@@ -46,44 +46,13 @@ void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
 
 void StripeRepairer::invalidate_group(GroupIndex group_index) {
   GroupState& state = states_[group_index];
-  state = {.invalidation_count = state.invalidation_count + 1,
-           .lacks_fragments = state.is_lacking(),
-           .is_new_member = state.is_new_member};
+  state = {.invalidation_count = state.invalidation_count + 1};
 }
 
 void StripeRepairer::observe_losses() {
   if (std::exchange(observed_loss_count_, store_.get_loss_count()) == store_.get_loss_count())
     return;
   for (const auto& [group_index, state] : states_) invalidate_group(group_index);
-}
-
-void StripeRepairer::observe_membership() {
-  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-  const std::shared_ptr<const PartitionTable> previous = std::exchange(observed_table_, table);
-  if (!previous || previous == table || table->get_last_loss_version() == TableVersion{}) return;
-  const auto get_own_index = [&](const StripeGroup& group) {
-    return std::ranges::find(group.members, context_.node_id) - group.members.begin();
-  };
-  const size_t group_count = std::min(previous->groups.size(), table->groups.size());
-  for (GroupIndex index = 0; index < group_count; ++index) {
-    const StripeGroup& group = table->groups[index];
-    if (!group.has_member(context_.node_id)) continue;
-    if (get_own_index(group) == get_own_index(previous->groups[index])) continue;
-    invalidate_group(index);
-    states_[index].is_new_member = true;
-  }
-}
-
-// This node may have become their member while it was down, or just before.
-Task<> StripeRepairer::treat_empty_groups_as_new() {
-  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-  if (table->get_last_loss_version() == TableVersion{}) co_return;
-  for (GroupIndex index = 0; index < table->groups.size(); ++index) {
-    if (!table->groups[index].has_member(context_.node_id)) continue;
-    const auto [first_key, last_key] = get_group_range(index);
-    const Result<uint64_t> stored_bytes = co_await store_.sum_fragment_sizes(first_key, last_key);
-    if (stored_bytes.value_or(0) == 0) states_[index].is_new_member = true;
-  }
 }
 
 StripeRepairer::Redundancy StripeRepairer::get_redundancy(const PartitionTable& table,
@@ -121,51 +90,24 @@ std::shared_ptr<const std::vector<FragmentId>> StripeRepairer::find_unrecoverabl
 
 StripeReport StripeRepairer::create_report() {
   observe_losses();
-  observe_membership();
   const PartitionTable& table = *placement_.get_table();
   StripeReport report;
   report.set_table_version(get_value(table.version));
-  report.set_repaired_loss_version(get_value(repaired_loss_version_));
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
     const Redundancy redundancy = get_redundancy(table, index);
     if (redundancy == Redundancy::incomplete || states_[index].recheck_time) {
       report.add_incomplete_groups(index);
     }
     if (redundancy == Redundancy::needs_narrowing) report.add_narrowing_groups(index);
-    if (redundancy == Redundancy::awaits_handoff || needs_handoff(table, index)) {
-      report.add_moving_groups(index);
-    }
     const GroupState& state = states_[index];
-    if (!table.groups[index].has_member(context_.node_id)) continue;
-    if (state.is_new_member && !state.unrecoverable_ids) {
-      report.add_lacking_groups(index);
-      report.add_undecodable_groups(index);
-    } else if (state.is_lacking()) {
-      report.add_lacking_groups(index);
-      if (state.has_unrecoverable_fragments()) report.add_undecodable_groups(index);
-    }
+    const bool is_member = table.groups[index].has_member(context_.node_id);
+    const bool awaits_handoff =
+        is_member && redundancy != Redundancy::incomplete && state.awaits_handoff;
+    if (awaits_handoff || needs_handoff(table, index)) report.add_moving_groups(index);
+    if (awaits_handoff) report.add_awaiting_groups(index);
+    if (is_member && state.has_unrecoverable_fragments()) report.add_undecodable_groups(index);
   }
   return report;
-}
-
-std::vector<GroupIndex> StripeRepairer::list_lacking_groups() const {
-  const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
-  std::vector<GroupIndex> indexes;
-  for (const auto& [index, state] : states_) {
-    if (state.is_lacking() && index < groups.size() && groups[index].has_member(context_.node_id)) {
-      indexes.push_back(index);
-    }
-  }
-  return indexes;
-}
-
-void StripeRepairer::advance_repaired_loss_version() {
-  const TableVersion version = placement_.get_table()->get_last_loss_version();
-  if (version <= repaired_loss_version_) return;
-  const StripeReport report = create_report();
-  if (report.incomplete_groups().empty() && report.lacking_groups().empty()) {
-    repaired_loss_version_ = version;
-  }
 }
 
 RepairProgress StripeRepairer::estimate_progress() const {
@@ -193,26 +135,22 @@ uint64_t StripeRepairer::count_unrecoverable_fragments() const {
 Task<> StripeRepairer::recheck_unrecoverable_fragments(const PartitionTable& table,
                                                        GroupIndex group_index) {
   states_[group_index].recheck_time = context_.runtime.get_monotonic_time() + recheck_interval;
-  UnrecoverableFragments unrecoverable;
+  LackingFragments lacking;
   const Result<Redundancy> redundancy =
-      co_await synchronize_group(table, group_index, Scope::all_stripes, unrecoverable);
-  if (redundancy.ok() && !unrecoverable.has_failed_node) invalidate_group(group_index);
+      co_await synchronize_group(table, group_index, Scope::all_stripes, lacking);
+  if (redundancy.ok() && !lacking.has_failed_node) invalidate_group(group_index);
 }
 
 Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
   if (!table->groups[group_index].has_member(context_.node_id)) co_return Status();
-  UnrecoverableFragments unrecoverable;
-  co_return (co_await synchronize_group(*table, group_index, Scope::all_stripes, unrecoverable))
-      .status();
+  LackingFragments lacking;
+  co_return (co_await synchronize_group(*table, group_index, Scope::all_stripes, lacking)).status();
 }
 
 Task<> StripeRepairer::repair_continuously() {
-  observe_membership();
-  co_await treat_empty_groups_as_new();
   while (true) {
     observe_losses();
-    observe_membership();
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
     last_progress_time_ = context_.runtime.get_monotonic_time();
     for (const Scope scope : {Scope::critical_stripes, Scope::all_stripes}) {
@@ -221,7 +159,6 @@ Task<> StripeRepairer::repair_continuously() {
           [&](size_t index) { return repair_group(*table, index, scope); });
       if (!status.ok()) spdlog::debug("stripe repair is unfinished: error={}", status);
     }
-    advance_repaired_loss_version();
     if (placement_.get_table() != table) continue;
     co_await placement_.wait_for_change(options_.repair_retry_interval);
   }
@@ -235,29 +172,21 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
   Status status;
   if (get_redundancy(table, group_index) != Redundancy::complete) {
     if (scope == Scope::critical_stripes) state.missing_fragment_count = 0;
-    UnrecoverableFragments unrecoverable;
+    LackingFragments lacking;
     const Result<Redundancy> redundancy =
-        co_await synchronize_group(table, group_index, scope, unrecoverable);
+        co_await synchronize_group(table, group_index, scope, lacking);
     if (state.invalidation_count != invalidation_count) co_return Status();
     state.compared_version = table.version;
     state.has_merged_marks |= redundancy.ok();
     state.unrecoverable_ids =
-        std::make_shared<std::vector<FragmentId>>(std::move(unrecoverable.ids));
+        std::make_shared<std::vector<FragmentId>>(std::move(lacking.unrecoverable_ids));
     state.recheck_time.reset();
-    if (unrecoverable.has_failed_node && state.has_unrecoverable_fragments()) {
+    if (lacking.has_failed_node && state.has_unrecoverable_fragments()) {
       state.recheck_time = context_.runtime.get_monotonic_time() + recheck_interval;
     }
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
-    state.lacks_fragments |= state.is_new_member && state.has_unrecoverable_fragments();
-    if (state.redundancy != Redundancy::incomplete) {
-      state.missing_fragment_count = 0;
-      state.is_new_member = false;
-      const bool has_absent_node =
-          unrecoverable.has_failed_node ||
-          list_possible_holders(table, context_.membership).size() > table.members.size();
-      state.lacks_fragments &= has_absent_node && state.has_unrecoverable_fragments();
-    }
-    state.lacks_fragments |= state.missing_fragment_count > 0;
+    state.awaits_handoff = lacking.awaits_handoff;
+    if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
     status = redundancy.status();
   } else if (state.recheck_time && *state.recheck_time <= context_.runtime.get_monotonic_time()) {
     co_await recheck_unrecoverable_fragments(table, group_index);
@@ -277,8 +206,7 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
 }
 
 Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
-    const PartitionTable& table, GroupIndex group_index, Scope scope,
-    UnrecoverableFragments& unrecoverable) {
+    const PartitionTable& table, GroupIndex group_index, Scope scope, LackingFragments& lacking) {
   Redundancy redundancy = Redundancy::complete;
   if (!is_rule_enforced("stripe.members_compare_inventories")) co_return redundancy;
   const StripeGroup& group = table.groups[group_index];
@@ -298,10 +226,10 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
     VARVE_CO_RETURN_IF_ERROR(co_await merge_marks(group, page));
     range = page.remaining_range;
     if (!is_member) continue;
-    add_unrecoverable_fragments(group, page, context_.node_id, unrecoverable.ids);
-    unrecoverable.has_failed_node |= !page.failed_ids.empty();
+    add_unrecoverable_fragments(group, page, context_.node_id, lacking.unrecoverable_ids);
+    lacking.has_failed_node |= !page.failed_ids.empty();
     VARVE_CO_ASSIGN_OR_RETURN(const Redundancy page_redundancy,
-                              co_await synchronize_page(table, group, page, scope));
+                              co_await synchronize_page(table, group, page, scope, lacking));
     redundancy = std::max(redundancy, page_redundancy);
   }
   VARVE_CO_RETURN_IF_ERROR(listing_status);
@@ -327,7 +255,8 @@ Task<Status> StripeRepairer::merge_marks(const StripeGroup& group, const Invento
 }
 
 Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
-    const PartitionTable& table, const StripeGroup& group, const InventoryPage& page, Scope scope) {
+    const PartitionTable& table, const StripeGroup& group, const InventoryPage& page, Scope scope,
+    LackingFragments& lacking) {
   const FragmentIndex own_index =
       std::ranges::find(group.members, context_.node_id) - group.members.begin();
   Redundancy redundancy = Redundancy::complete;
@@ -345,6 +274,7 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_page(
     if (copies.contains({own_index, context_.node_id})) continue;
     if (std::ranges::any_of(copies, is_fallback_node)) {
       redundancy = std::max(redundancy, Redundancy::awaits_handoff);
+      lacking.awaits_handoff = true;
     } else if (scope == Scope::critical_stripes &&
                inventory.count_fragments() + 1 >= group.code.get_width()) {
       redundancy = Redundancy::incomplete;

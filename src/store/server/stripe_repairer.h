@@ -25,13 +25,6 @@ class StripeRepairer {
   std::shared_ptr<const std::vector<FragmentId>> find_unrecoverable_fragments(
       GroupIndex group_index);
   StripeReport create_report();
-  // The groups in which this node is a member, and has yet to restore fragments of its own.
-  std::vector<GroupIndex> list_lacking_groups() const;
-  // Makes the group count as lacking until a comparison has ended. Call it before start.
-  void add_lacking_group(GroupIndex group_index) { states_[group_index].lacks_fragments = true; }
-  // See StripeReport.
-  TableVersion get_repaired_loss_version() const { return repaired_loss_version_; }
-  void set_repaired_loss_version(TableVersion version) { repaired_loss_version_ = version; }
   RepairProgress estimate_progress() const;
   // Compares a group that counts as complete, in case a loss has gone unnoticed.
   Task<Status> check_group(GroupIndex group_index);
@@ -49,24 +42,20 @@ class StripeRepairer {
   };
   // A critical stripe lacks several fragments.
   enum class Scope : uint8_t { critical_stripes, all_stripes };
-  struct UnrecoverableFragments {
-    std::vector<FragmentId> ids;
+  struct LackingFragments {
+    std::vector<FragmentId> unrecoverable_ids;
     bool has_failed_node = false;  // It may have other fragments of their stripes.
+    bool awaits_handoff = false;
   };
   struct GroupState {
     bool has_unrecoverable_fragments() const {
       return unrecoverable_ids && !unrecoverable_ids->empty();
     }
-    bool is_lacking() const { return lacks_fragments || missing_fragment_count > 0; }
 
     uint64_t invalidation_count = 0;
-    // Fragments were lost or found missing. Later comparisons may be unable to decode them.
-    bool lacks_fragments = false;
-    // This node may replace a lost member, and no comparison has ended since. So an undecodable
-    // stripe without its fragment need not be an unfinished one.
-    bool is_new_member = false;
     TableVersion compared_version{};
     Redundancy redundancy = Redundancy::incomplete;
+    bool awaits_handoff = false;  // Also if redundancy is more severe.
     bool has_merged_marks = false;
     TableVersion handed_off_version{};
     uint64_t missing_fragment_count = 0;
@@ -77,20 +66,18 @@ class StripeRepairer {
   };
 
   void observe_losses();
-  void observe_membership();
-  Task<> treat_empty_groups_as_new();
-  void advance_repaired_loss_version();
   Redundancy get_redundancy(const PartitionTable& table, GroupIndex group_index);
   bool needs_handoff(const PartitionTable& table, GroupIndex group_index);
   Task<> repair_continuously();
   Task<Status> repair_group(const PartitionTable& table, GroupIndex group_index, Scope scope);
   // Compares the group and merges its marks. A member also decodes its missing fragments.
   Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,
-                                             Scope scope, UnrecoverableFragments& unrecoverable);
+                                             Scope scope, LackingFragments& lacking);
   Task<> recheck_unrecoverable_fragments(const PartitionTable& table, GroupIndex group_index);
   Task<Status> merge_marks(const StripeGroup& group, const InventoryPage& page);
   Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
-                                            const InventoryPage& page, Scope scope);
+                                            const InventoryPage& page, Scope scope,
+                                            LackingFragments& lacking);
   Task<Status> restore_fragment(const PartitionTable& table, FragmentId id,
                                 const InventoryPage& page);
   void record_progress(uint64_t sent_bytes);
@@ -106,8 +93,6 @@ class StripeRepairer {
   FragmentClient fragments_;
   FragmentDecoder decoder_;
   std::map<GroupIndex, GroupState> states_;
-  std::shared_ptr<const PartitionTable> observed_table_;
-  TableVersion repaired_loss_version_{};
   uint64_t observed_loss_count_ = 0;
   uint64_t restored_fragment_count_ = 0;
   uint64_t restored_bytes_ = 0;

@@ -133,8 +133,10 @@ FragmentService::Response FragmentService::put_fragment(bool is_used, Request& r
                          : store_.put_unused(std::move(records.front()), header.get_object_class(),
                                              header.gc_epoch, header.get_priority());
   VARVE_CO_RETURN_IF_ERROR(co_await put);
-  if (!check_routing(request, keys).ok()) {
+  // A comparison under the new table may have missed the fragment, and cleared this node's debt.
+  if (const Status status = check_routing(request, keys); !status.ok()) {
     repairer_.invalidate_group(decode_fragment_key(keys.front()).stripe_id.group_index);
+    co_return status;
   }
   co_return BufferChain();
 }

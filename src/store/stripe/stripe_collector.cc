@@ -2,10 +2,10 @@
 
 #include "base/safety_rule.h"
 #include "base/slices.h"
-#include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "store/client/stripe_writer.h"
-#include "store/placement/partition_inventory.h"
+#include "store/controller/ledger_access.h"
+#include "store/placement/redundancy.h"
 
 namespace varve::store {
 
@@ -19,23 +19,11 @@ constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
 
-// True if table has recorded, in first_version or later, that copy_count holders of one partition
-// have lost data without a complete repair between their losses. They may have been removed since.
-bool has_lost_all_copies(const PartitionTable& table, TableVersion first_version) {
-  return std::ranges::any_of(table.entries, [&](const PartitionEntry& entry) {
-    return entry.lost_copy_count >= copy_count && entry.loss_version >= first_version;
-  });
-}
-
-// Counts the nodes that have ever published a loss, as each does before it serves from a directory
-// other than its last. Repairs, failure domains and changes of a group do not lower the count.
-Task<Result<size_t>> count_nodes_with_losses(meta::MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await meta::list_messages<InventoryRecord>(
-                                                    meta, inventory_key_prefix));
-  co_return static_cast<size_t>(std::ranges::count_if(records, [](const InventoryRecord& record) {
-    return std::ranges::any_of(record.loss_versions(),
-                               [](uint32_t version) { return version != 0; });
-  }));
+// True unless etcd shows that every object has kept enough witnesses. A node publishes a loss
+// before it serves from a directory other than its last.
+Task<bool> may_store_have_lost_objects(meta::NodeContext context) {
+  const Result<LedgerSnapshot> snapshot = co_await read_current_ledger(context);
+  co_return !snapshot.ok() || may_have_lost_objects(snapshot->table, snapshot->ledger);
 }
 
 // A put marks every member, so after two undetected rollbacks one of any three has its mark. A
@@ -270,15 +258,14 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
   const auto is_undecodable = [&](StripeId id) {
     return !page.stripes.at(id).is_decodable(table->groups[id.group_index].code);
   };
-  size_t loss_node_count = 0;
-  if (std::ranges::any_of(ids, is_undecodable))
-    loss_node_count = (co_await count_nodes_with_losses(context_.meta)).value_or(SIZE_MAX);
+  bool may_lack_objects = false;
+  if (std::ranges::any_of(ids, is_undecodable) &&
+      is_rule_enforced("stripe.collector_reads_ledger")) {
+    may_lack_objects = co_await may_store_have_lost_objects(context_);
+  }
   const auto may_be_lost = [&](StripeId id) {
-    const StripeGroup& group = table->groups[id.group_index];
     // A member that compared its group while every holder was empty does not know of its loss.
-    return is_undecodable(id) &&
-           (!page.stripes.at(id).is_partial || loss_node_count >= group.code.get_width() ||
-            has_lost_all_copies(*table, group.change_version)) &&
+    return is_undecodable(id) && (!page.stripes.at(id).is_partial || may_lack_objects) &&
            is_rule_enforced("stripe.unrecoverable_stripe_is_kept");
   };
   // It follows the listing, so it covers every loss that the listing shows.
@@ -302,8 +289,7 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
         (garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0)) {
       victims.push_back({table, id, inventory, garbage_ratio,
                          /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
-                         /*may_lose_new_copies=*/may_be_lost(id) && loss_node_count >= copy_count,
-                         omitted_ids});
+                         /*may_lose_new_copies=*/may_be_lost(id) && may_lack_objects, omitted_ids});
     }
   }
   compactor_.add_victims(std::move(victims));

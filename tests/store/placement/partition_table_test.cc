@@ -1,7 +1,7 @@
 #include <set>
 
 #include "store/controller/table_update.h"
-#include "store/placement/store_status.h"
+#include "store/placement/placement_model.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -133,7 +133,10 @@ TEST(PartitionTableTest, NeedsThreeNodesAndCountsFilledVacancyAsLoss) {
   const PartitionTable shrunk =
       compute_next_table(create_table(create_members(3, 3)), create_members(2, 3), {}).value();
   EXPECT_TRUE(std::ranges::all_of(shrunk.entries, &PartitionEntry::has_unassigned_slot));
-  EXPECT_EQ(compute_store_status(shrunk, {})->under_replicated_partition_count, partition_count);
+  PlacementModel model("abc");
+  model.declare_lost(NodeId{3});
+  model.complete_repair();
+  EXPECT_EQ(model.get_status().under_replicated_partition_count, partition_count);
   const PartitionTable regrown = compute_next_table(shrunk, create_members(3, 3), {}).value();
   EXPECT_EQ(regrown.entries[0].loss_version, regrown.version);
 }
@@ -141,39 +144,13 @@ TEST(PartitionTableTest, NeedsThreeNodesAndCountsFilledVacancyAsLoss) {
 TEST(PartitionTableTest, RecordsEachReportedLossOnce) {
   const Members members = create_members(5, 5);
   const PartitionTable table = create_table(members);
-  const std::map<NodeId, PartitionInventory> inventory{
-      {NodeId{1}, {{7, {.loss_version = table.version}}}}};
+  ClusterHoldings inventory;
+  inventory[NodeId{1}].partitions[7].loss_version = table.version;
   const PartitionTable next = compute_next_table(table, members, inventory).value();
   EXPECT_EQ(next.entries[7].loss_version, next.version);
   EXPECT_EQ(next.entries[7].change_version, next.version);
   EXPECT_EQ(next.entries[8], table.entries[8]);
   EXPECT_FALSE(compute_next_table(next, members, inventory).has_value());
-}
-
-TEST(PartitionTableTest, LostNodeHoldsLastCopiesAfterALaterLoss) {
-  Members members = create_members(7, 7);
-  PartitionTable table = create_table(members);
-  const std::array<NodeId, copy_count> lost_ids = table.entries[0].owners;
-  std::map<NodeId, PartitionInventory> inventory;
-  for (const NodeId id : lost_ids) {
-    inventory[id][0] = {.synchronized_version = table.version};
-    members.erase(id);
-  }
-  table = compute_next_table(table, members, inventory).value();
-  // Two of the three are removed, and a new owner is wiped after the repair has ended.
-  inventory.erase(lost_ids[0]);
-  inventory.erase(lost_ids[1]);
-  inventory[table.entries[0].owners[0]][0] = {.synchronized_version = table.version,
-                                              .loss_version = table.version};
-  std::map<NodeId, StoreNodeStatus> nodes;
-  for (const auto& [id, member] : members) nodes[id].is_responsive = true;
-  serialize_inventory(inventory[lost_ids[2]], *nodes[lost_ids[2]].report.mutable_inventory());
-  const PartitionTable next = compute_next_table(table, members, inventory).value();
-  EXPECT_EQ(next.entries[0].loss_version, next.version);
-  EXPECT_TRUE(compute_store_status(next, nodes)->last_copy_holders.contains(lost_ids[2]));
-
-  inventory.erase(lost_ids[2]);
-  EXPECT_EQ(compute_next_table(table, members, inventory)->entries[0].lost_copy_count, 1);
 }
 
 TEST(PartitionTableTest, RoundTripsAndRejectsInvalidRecords) {
