@@ -10,6 +10,8 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [Design review and continuous integration](decisions/design-review.md) | 2027-01-08 | current |
+| [One library per directory](decisions/libraries-without-cycles.md) | 2027-01-10 | current |
+| [A shorter CI run](decisions/overlapping-ci.md) | 2027-01-10 | current |
 | [The fault run on separate machines, rebuilt](decisions/separate-machine-fault-run.md) | 2027-01-09 | current |
 | [The simulator, the history checker and what they found](decisions/simulator.md) | 2027-01-08 | current |
 
