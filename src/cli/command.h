@@ -124,6 +124,8 @@ void add_gateway_command(CommandLine& command_line);
 void add_reconnect_command(CommandLine& command_line, CLI::App& disk_group);
 void add_image_commands(CommandLine& command_line);
 CLI::App& add_disk_commands(CommandLine& command_line);
+void add_accept_loss_command(CommandLine& command_line, CLI::App& cluster_group);
+void add_accept_damage_command(CommandLine& command_line, CLI::App& disk_group);
 void add_deletion_commands(CommandLine& command_line, CLI::App& group, bool is_image);
 void add_history_commands(CommandLine& command_line, CLI::App& disk_group);
 void add_restore_many_command(CommandLine& command_line, CLI::App& disk_group);

@@ -5,6 +5,7 @@
 #include "control/grant_revocation.h"
 #include "control/grants.h"
 #include "control/group_handlers.h"
+#include "control/loss_recovery.h"
 #include "control/node_lifecycle.h"
 #include "control/removal_guard.h"
 #include "control/snapshot_handlers.h"
@@ -77,6 +78,15 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
       co_return make_response(co_await disks_.call(&disk::DiskAdmin::resize_disk,
                                                    change.resize().name(),
                                                    change.resize().size_bytes(), claim));
+    case admin::Change::kAcceptLoss: {
+      admin::AcceptLosses request;
+      request.add_stream_ids(change.accept_loss());
+      co_return co_await accept_losses(context_, disks_, request, claim);
+    }
+    case admin::Change::kAcceptLosses:
+      co_return co_await accept_losses(context_, disks_, change.accept_losses(), claim);
+    case admin::Change::kAcceptDamage:
+      co_return co_await accept_damage(context_, disks_, change.accept_damage(), claim);
     default:
       VARVE_CO_RETURN_IF_ERROR(co_await apply_change_without_result(change, claim));
       co_return admin::ChangeResponse();
@@ -119,9 +129,6 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kDiscardDisk:
       VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(change.discard_disk()));
       co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk(), claim);
-    case admin::Change::kAcceptLoss:
-      co_return co_await disks_.call(&disk::DiskAdmin::accept_loss, StreamId{change.accept_loss()},
-                                     claim);
     case admin::Change::kDrainNode:
       VARVE_CO_RETURN_IF_ERROR(
           co_await context_.membership.check_upgrade_is_complete("draining a node"));

@@ -145,6 +145,7 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_lost_streams() {
   for (const disk::LostStream& stream : streams) {
     admin::LostStream& message = *response.add_lost_streams();
     message.set_id(get_value(stream.id));
+    message.set_writer_delay_ns(stream.writer_delay / 1ns);
     message.mutable_disk_names()->Add(stream.disk_names.begin(), stream.disk_names.end());
   }
   co_return response;

@@ -48,9 +48,13 @@ void update_damage_report(const MarkPlanner& planner, const GcWorkRecord& work,
     for (const std::string& name : planner.list_disk_names(source)) counts_by_disk[name] += count;
   }
   store::PartitionSet suspect_partitions;
+  store::PartitionSet missing_page_partitions;
+  if (!has_only_damage(errors))
+    missing_page_partitions = to_partition_set(report.missing_page_partitions());
   report.clear_check_error();
   for (const GcFinding& finding : work.findings()) {
     suspect_partitions |= to_partition_set(finding.damaged_partitions());
+    missing_page_partitions |= to_partition_set(finding.missing_page_partitions());
     if (!finding.check_error().empty()) report.set_check_error(finding.check_error());
   }
   if (!report.check_error().empty() || !errors.empty()) {
@@ -64,6 +68,7 @@ void update_damage_report(const MarkPlanner& planner, const GcWorkRecord& work,
     }
   }
   *report.mutable_suspect_partitions() = to_partition_list(suspect_partitions);
+  *report.mutable_missing_page_partitions() = to_partition_list(missing_page_partitions);
   report.clear_disks();
   for (const auto& [name, count] : counts_by_disk) {
     GcDamageReport::Disk& disk = *report.add_disks();
@@ -85,8 +90,10 @@ Status describe_walk_errors(const MarkPlanner& planner, const WalkErrors& errors
     names.merge(planner.list_disk_names(source));
     if (!is_damage(error)) cause = error;
   }
-  return make_error(cause.code(), "cannot read the pages of {}, so nothing was swept: {}",
-                    format_disk_names(names, 0), cause);
+  const char* remedy =
+      is_damage(cause) ? "; if they will not return, run `varve disk accept-damage`" : "";
+  return make_error(cause.code(), "cannot read the pages of {}, so nothing was swept: {}{}",
+                    format_disk_names(names, 0), cause, remedy);
 }
 
 std::string describe_damage(const GcDamageReport& report) {

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "gc/accepted_damage.h"
 #include "gc/gc_cycle.h"
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
@@ -139,7 +140,9 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
                             co_await callbacks_.list_roots(static_cast<meta::Revision>(epoch)));
   // A stream that is created later reads an epoch that is at least this one.
   for (const StreamId id : roots.stream_ids) cycle.add_unmarked_stream_ids(get_value(id));
-  VARVE_CO_RETURN_IF_ERROR(co_await save_work(context_.meta, epoch, create_work_record(roots)));
+  GcWorkRecord work = create_work_record(roots);
+  VARVE_CO_RETURN_IF_ERROR(co_await apply_accepted_damage(context_.meta, work, cycle));
+  VARVE_CO_RETURN_IF_ERROR(co_await save_work(context_.meta, epoch, std::move(work)));
   *writer.get_record().mutable_open_cycle() = std::move(cycle);
   // The end of this cycle clears unchecked_partitions, but only a conclusive check clears these.
   if (unchecked_partitions.any()) {
@@ -196,6 +199,7 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   // The schedule repeats the first of these, and the next cycle the second.
   co_await read_usage(epoch, epoch);
   (co_await remove_work(context_.meta, epoch)).IgnoreError();
+  (co_await remove_unused_acceptance(context_.meta, epoch, record.damage())).IgnoreError();
   co_return Status();
 }
 
@@ -267,7 +271,9 @@ Task<Status> GcCoordinator::mark_logs(CycleRecordWriter& writer) {
 Task<Result<GcEstimate>> GcCoordinator::estimate_cycle() {
   (co_await callbacks_.expire_history()).IgnoreError();  // A cycle would report it.
   VARVE_CO_ASSIGN_OR_RETURN(const auto roots, co_await callbacks_.list_roots(meta::Revision{}));
-  const GcWorkRecord work = create_work_record(roots);
+  GcWorkRecord work = create_work_record(roots);
+  GcOpenCycle unused_cycle;
+  VARVE_CO_RETURN_IF_ERROR(co_await apply_accepted_damage(context_.meta, work, unused_cycle));
   const uint64_t object_count = count_objects(co_await read_usage(GcEpoch{}, GcEpoch{}));
   MarkPlanner planner(store_, options_, /*worker_count=*/1);
   const WalkErrors errors = co_await planner.read_roots(work.roots());

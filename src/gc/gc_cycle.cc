@@ -43,6 +43,7 @@ Task<Status> GcCycle::run_tasks(std::vector<MarkTask> tasks) {
   request.set_epoch(summary_.epoch());
   request.set_takeover_revision(get_value(writer_.get_takeover_revision()));
   *request.mutable_checked_partitions() = cycle_.checked_partitions();
+  *request.mutable_accepted_partitions() = cycle_.accepted_partitions();
   TaskDispatcher dispatcher(context_, options_, nodes_, status_, std::move(request));
   VARVE_CO_ASSIGN_OR_RETURN(WalkErrors errors, co_await dispatcher.run_tasks(std::move(tasks)));
   walk_errors_.merge(errors);
@@ -58,7 +59,7 @@ Task<Status> GcCycle::mark_objects() {
   // Without a damaged head the tasks differ, and serve only to find the other damaged disks.
   if (has_only_damage(walk_errors_))
     VARVE_CO_RETURN_IF_ERROR(co_await run_tasks(planner_.plan_roots()));
-  if (walk_errors_.empty()) {
+  if (has_only_damage(walk_errors_)) {
     VARVE_CO_RETURN_IF_ERROR(co_await run_tasks(planner_.plan_restored_layers(work_.findings())));
   }
   GcDamageReport& damage = *writer_.get_record().mutable_damage();

@@ -15,10 +15,6 @@ constexpr Duration request_timeout = 10s;
 constexpr Duration controller_poll_interval = 2s;
 constexpr int max_failed_poll_count = 10;
 
-std::string get_request_key(RequestKind kind) {
-  return std::string(request_key_prefix) + (kind == RequestKind::check ? "check" : "collection");
-}
-
 int64_t get_revision(const GcRequests& requests, RequestKind kind) {
   return kind == RequestKind::check ? requests.check_revision() : requests.collection_revision();
 }
@@ -48,6 +44,10 @@ void flag_older_findings(meta::Revision check_revision, GcDamageReport& report) 
 }
 
 }  // namespace
+
+std::string get_request_key(RequestKind kind) {
+  return std::string(request_key_prefix) + (kind == RequestKind::check ? "check" : "collection");
+}
 
 GcRequests parse_requests(const std::vector<meta::KeyValue>& entries) {
   const auto find_revision = [&](RequestKind kind) {

@@ -16,6 +16,9 @@ enum class RequestKind {
   check,       // Check that every referenced object exists.
 };
 
+// Each write of this key requests a cycle.
+std::string get_request_key(RequestKind kind);
+
 // entries are the keys with request_key_prefix.
 GcRequests parse_requests(const std::vector<meta::KeyValue>& entries);
 

@@ -26,6 +26,7 @@ Task<WalkErrors> MarkPlanner::read_roots(const google::protobuf::RepeatedPtrFiel
   for (const GcRoot& root : roots) {
     if (root.is_head()) {
       disk_names_by_head_[root.hash()].insert(root.disk_name());
+      if (!root.accepts_damage()) strict_heads_.insert(root.hash());
     } else {
       root_sources_[root.hash()].walk.set_source(root.hash());
     }
@@ -35,6 +36,14 @@ Task<WalkErrors> MarkPlanner::read_roots(const google::protobuf::RepeatedPtrFiel
   const auto read_next_head = [&](size_t /*index*/) -> Task<Status> {
     const std::string& source = (next_head++)->first;
     const Status status = co_await read_head(source);
+    if (is_damage(status)) {
+      // The walk finds the missing page again, and decides whether its loss is accepted.
+      GcWalk& walk = root_sources_[source].walk;
+      walk.set_kind(GcWalk::HISTORY);
+      walk.set_source(source);
+      walk.set_accepts_damage(accepts_damage(source));
+      if (walk.accepts_damage()) co_return Status();
+    }
     if (!status.ok()) errors[source] = status;
     // During an outage, each of the remaining heads would wait for its own timeout.
     co_return is_damage(status) ? Status() : status;
@@ -55,6 +64,7 @@ Task<Status> MarkPlanner::read_head(const std::string& source) {
   GcWalk walk;
   walk.set_kind(GcWalk::HISTORY);
   walk.set_source(source);
+  walk.set_accepts_damage(accepts_damage(source));
   walk.set_first_key(get_value(head.oldest_sequence));
   walk.set_last_key(get_value(head.last_sequence));
   LayerSizes layers;
@@ -71,13 +81,22 @@ Task<Status> MarkPlanner::read_head(const std::string& source) {
   co_return Status();
 }
 
-void MarkPlanner::append_layer_sources(const LayerSizes& layers, std::vector<Source>& sources) {
+bool MarkPlanner::accepts_damage(const std::string& source) const {
+  if (disk_names_by_head_.contains(source)) return !strict_heads_.contains(source);
+  const auto [begin, end] = heads_by_layer_.equal_range(source);
+  return std::none_of(begin, end,
+                      [&](const auto& entry) { return strict_heads_.contains(entry.second); });
+}
+
+void MarkPlanner::append_layer_sources(const LayerSizes& layers,
+                                       std::vector<Source>& sources) const {
   for (const auto& [layer, block_count] : layers) {
     // A malformed layer is not split, and its walk reports it.
     const history::PageReference root = parse_layer(layer).value_or(history::PageTree()).root;
     GcWalk& walk = sources.emplace_back(Source{.mark_count = block_count}).walk;
     walk.set_kind(GcWalk::LAYER);
     walk.set_source(layer);
+    walk.set_accepts_damage(accepts_damage(layer));
     walk.set_first_key(root.first_key);
     walk.set_last_key(root.end_key);
   }
@@ -97,8 +116,11 @@ std::vector<MarkTask> MarkPlanner::plan_restored_layers(
   for (const GcFinding& finding : findings) {
     const std::string& layer = finding.restored_layer();
     if (layer.empty()) continue;
+    // The walk of a base layer may have skipped pages that this disk has not given up.
+    const bool is_covered = base_layers_.contains(layer) &&
+                            (accepts_damage(finding.source()) || !accepts_damage(layer));
     heads_by_layer_.emplace(layer, finding.source());
-    if (!base_layers_.contains(layer)) layers.emplace(layer, finding.restored_block_count());
+    if (!is_covered) layers.emplace(layer, finding.restored_block_count());
   }
   std::vector<Source> sources;
   append_layer_sources(layers, sources);

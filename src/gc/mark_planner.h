@@ -26,8 +26,8 @@ class MarkPlanner {
   MarkPlanner(store::ObjectStore& store, const GcOptions& options, uint32_t worker_count)
       : history_(store, /*cache_bytes=*/0), options_(options), worker_count_(worker_count) {}
 
-  // Reads each head and its oldest checkpoint. Returns the heads for which that fails, which the
-  // tasks omit. Call it once.
+  // Reads each head and its oldest checkpoint. Returns the heads for which that fails, unless
+  // their damage is accepted. Call it once.
   Task<WalkErrors> read_roots(const google::protobuf::RepeatedPtrField<GcRoot>& roots);
   // The block references of the roots, without those of restore entries.
   uint64_t get_reference_count() const { return reference_count_; }
@@ -48,7 +48,9 @@ class MarkPlanner {
   };
 
   Task<Status> read_head(const std::string& source);
-  static void append_layer_sources(const LayerSizes& layers, std::vector<Source>& sources);
+  // True if every disk that needs the objects below source accepts damage.
+  bool accepts_damage(const std::string& source) const;
+  void append_layer_sources(const LayerSizes& layers, std::vector<Source>& sources) const;
   std::vector<MarkTask> create_tasks(const std::vector<Source>& sources) const;
 
   history::HistoryContext history_;
@@ -58,6 +60,7 @@ class MarkPlanner {
   LayerSizes base_layers_;
   uint64_t reference_count_ = 0;
   std::map<std::string, std::set<std::string>> disk_names_by_head_;
+  std::set<std::string> strict_heads_;  // Some disk of each accepts no damage.
   std::multimap<std::string, std::string> heads_by_layer_;
 };
 

@@ -14,16 +14,24 @@ namespace {
 constexpr size_t max_concurrent_walk_count = 8;
 
 Task<Status> run_walk(ReferenceChecker::Scope& scope, MarkSender& sender, const GcWalk& walk,
-                      GcWorkRecord& work) {
+                      const store::PartitionSet& accepted_partitions, GcWorkRecord& work) {
   const auto add_finding = [&](GcFinding finding) {
     finding.set_source(walk.source());
     finding.set_first_key(walk.first_key());
     *work.add_findings() = std::move(finding);
   };
   ReferenceChecker checker(scope, sender);
-  ObjectWalker walker(scope.store, checker, walk);
+  ObjectWalker walker(scope.store, checker, walk, accepted_partitions);
   const Status status = co_await walker.mark_objects();
   if (GcFinding finding = co_await checker.finish(); finding.ByteSizeLong() > 0) {
+    add_finding(std::move(finding));
+  }
+  if (walker.get_missing_page_count() > 0) {
+    GcFinding finding;
+    // A failed walk is counted by its error, which a later attempt withdraws if the page returns.
+    if (status.ok()) finding.set_missing_object_count(walker.get_missing_page_count());
+    *finding.mutable_missing_page_partitions() =
+        to_partition_list(walker.get_missing_page_partitions());
     add_finding(std::move(finding));
   }
   for (const auto& [layer, block_count] : walker.get_restored_layers()) {
@@ -47,11 +55,12 @@ Task<Result<GcTaskResponse>> run_mark_task(meta::NodeContext context, store::Obj
     VARVE_CO_ASSIGN_OR_RETURN(scope.table, co_await read_partition_table(context.meta));
   }
   MarkSender sender(context.rpc, options, request);
+  const store::PartitionSet accepted_partitions = to_partition_set(request.accepted_partitions());
   GcWorkRecord work;
   GcTaskResponse response;
   const auto run_indexed_walk = [&](size_t index) -> Task<Status> {
     const GcWalk& walk = request.walks(static_cast<int>(index));
-    const Status status = co_await run_walk(scope, sender, walk, work);
+    const Status status = co_await run_walk(scope, sender, walk, accepted_partitions, work);
     if (status.ok()) co_return status;
     GcWalkError& error = *response.add_errors();
     error.set_source(walk.source());

@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "base/slices.h"
+#include "gc/gc_protocol.h"
 #include "history/layer_page.h"
 #include "runtime/combinators.h"
 #include "runtime/runtime.h"
@@ -61,12 +62,35 @@ void ObjectWalker::mark_hashes(std::span<const Hash> hashes) {
   }
 }
 
+Task<Result<std::vector<Buffer>>> ObjectWalker::read_pages(std::vector<Hash> hashes) {
+  Result<std::vector<Buffer>> batch = co_await store_.get_many(hashes, store::CachePolicy::bypass);
+  if (!is_damage(batch.status())) co_return batch;
+  if (hashes.size() == 1) {
+    const store::PartitionIndex partition = store::get_partition(hashes.front());
+    ++missing_page_count_;
+    missing_page_partitions_.set(partition);
+    const bool is_accepted = walk_.accepts_damage() && accepted_partitions_[partition];
+    if (!is_accepted && is_rule_enforced("gc.abort_on_unreadable_object"))
+      damage_.Update(batch.status());
+    co_return std::vector<Buffer>();
+  }
+  std::vector<Task<Result<std::vector<Buffer>>>> reads;
+  reads.reserve(hashes.size());
+  for (const Hash& hash : hashes) reads.push_back(read_pages({hash}));
+  std::vector<Buffer> pages;
+  for (const auto& page : co_await wait_for_all(std::move(reads))) {
+    VARVE_CO_RETURN_IF_ERROR(page);
+    pages.insert(pages.end(), page->begin(), page->end());
+  }
+  co_return pages;
+}
+
 template <typename T, typename Visitor>
 Task<Status> ObjectWalker::visit_objects(std::vector<Hash> hashes, Visitor visit) {
   mark_hashes(hashes);
   for (const std::span<Hash> batch : split_into_slices(std::span(hashes), objects_per_read)) {
-    const Result<std::vector<Buffer>> objects = co_await store_.get_many(
-        std::vector(batch.begin(), batch.end()), store::CachePolicy::bypass);
+    const Result<std::vector<Buffer>> objects =
+        co_await read_pages(std::vector(batch.begin(), batch.end()));
     if (!objects.ok()) {
       // Skipping an object that is unreadable for now would sweep everything that it refers to.
       if (is_rule_enforced("gc.abort_on_unreadable_object")) co_return objects.status();
@@ -127,12 +151,21 @@ Task<Status> ObjectWalker::mark_layer_blocks(PageTree layer) {
                                              visit_leaf);
 }
 
+// A later checkpoint can hold the only remaining reference to the blocks of a missing page. No walk
+// of an intact disk reads its hash pages, so no consent is needed to skip one that is missing too.
+Task<Status> ObjectWalker::mark_remaining_layer_blocks(PageTree layer) {
+  GcWalk whole_layer;
+  whole_layer.set_last_key(UINT64_MAX);
+  ObjectWalker walker(store_, sink_, whole_layer);
+  co_return co_await walker.mark_layer_blocks(layer);
+}
+
 Task<Status> ObjectWalker::walk_chunk(const ChunkHeader& header) {
   std::vector<Buffer> pages;
   if (std::vector<Hash> page_hashes = header.list_page_hashes(); !page_hashes.empty()) {
     if (is_rule_enforced("gc.mark_chunk_pages")) mark_hashes(page_hashes);
-    VARVE_CO_ASSIGN_OR_RETURN(
-        pages, co_await store_.get_many(std::move(page_hashes), store::CachePolicy::bypass));
+    VARVE_CO_ASSIGN_OR_RETURN(pages, co_await read_pages(page_hashes));
+    if (pages.size() < page_hashes.size()) co_return Status();
   }
   VARVE_CO_ASSIGN_OR_RETURN(const Chunk chunk, Chunk::decode(header, pages));
   for (const history::HistoryEntry& entry : chunk.entries) {
@@ -150,6 +183,8 @@ Task<Status> ObjectWalker::walk_interval(const Interval& interval) {
   for (const history::LayerReference& layer : interval.checkpoint.layers) {
     if (!begin_visit(whole_layer_kind, layer.tree.root.hash)) continue;
     VARVE_CO_RETURN_IF_ERROR(co_await mark_layer_pages(layer.tree));
+    if (walk_.accepts_damage() && is_rule_enforced("gc.damaged_disk_keeps_all_layers"))
+      VARVE_CO_RETURN_IF_ERROR(co_await mark_remaining_layer_blocks(layer.tree));
   }
   std::vector<Hash> chunk_hashes;
   chunk_hashes.reserve(interval.chunks.size());
@@ -176,6 +211,11 @@ Task<Status> ObjectWalker::walk_head(const DiskHead& head) {
 }
 
 Task<Status> ObjectWalker::mark_objects() {
+  VARVE_CO_RETURN_IF_ERROR(co_await walk_source());
+  co_return damage_;
+}
+
+Task<Status> ObjectWalker::walk_source() {
   if (walk_.kind() == GcWalk::LAYER) {
     VARVE_CO_ASSIGN_OR_RETURN(const PageTree layer, parse_layer(walk_.source()));
     co_return co_await mark_layer_blocks(layer);

@@ -9,6 +9,7 @@
 #include "history/disk_head.h"
 #include "runtime/semaphore.h"
 #include "store/object_store.h"
+#include "store/partition.h"
 
 namespace varve::gc {
 
@@ -33,16 +34,22 @@ void add_layers(const history::Checkpoint& checkpoint, LayerSizes& layers);
 // A head needs the blocks of its oldest checkpoint, its chunks and its restore entries; its later
 // checkpoints add only pages. The walk of a history marks all of that except the layers whose
 // blocks are needed. Those have walks of their own, so that one which many disks share is walked
-// once. Thread: one event loop.
+// once. A missing page fails the walk, unless its loss is accepted. The walk continues after it in
+// either case, to find the other missing ones. Thread: one event loop.
 class ObjectWalker {
  public:
-  ObjectWalker(store::ObjectStore& store, MarkSink& sink, const GcWalk& walk)
-      : store_(store), sink_(sink), walk_(walk) {}
+  ObjectWalker(store::ObjectStore& store, MarkSink& sink, const GcWalk& walk,
+               const store::PartitionSet& accepted_partitions = {})
+      : store_(store), sink_(sink), walk_(walk), accepted_partitions_(accepted_partitions) {}
 
   // Call it once.
   Task<Status> mark_objects();
   // The layers of the restore entries that the walk has read.
   const LayerSizes& get_restored_layers() const { return restored_layers_; }
+  uint64_t get_missing_page_count() const { return missing_page_count_; }
+  const store::PartitionSet& get_missing_page_partitions() const {
+    return missing_page_partitions_;
+  }
 
  private:
   // Bounds the intervals or layer leaves whose objects are being read.
@@ -55,6 +62,8 @@ class ObjectWalker {
   bool is_in_range(const history::PageReference& reference, uint8_t height) const;
   void mark_hashes(std::span<const Hash> hashes);
 
+  // Omits the pages that no node has.
+  Task<Result<std::vector<Buffer>>> read_pages(std::vector<Hash> hashes);
   // Marks, reads and decodes objects of type T, and awaits visit(const T&) for each.
   template <typename T, typename Visitor>
   Task<Status> visit_objects(std::vector<Hash> hashes, Visitor visit);
@@ -63,15 +72,21 @@ class ObjectWalker {
   template <typename Leaf, typename Predicate, typename Visitor>
   Task<Status> visit_leaves(std::span<const history::PageReference> references, uint8_t height,
                             const Predicate& is_selected, const Visitor& visit);
+  Task<Status> walk_source();
   Task<Status> walk_head(const history::DiskHead& head);
   Task<Status> walk_interval(const history::Interval& interval);
   Task<Status> walk_chunk(const history::ChunkHeader& header);
   Task<Status> mark_layer_pages(history::PageTree layer);
   Task<Status> mark_layer_blocks(history::PageTree layer);
+  Task<Status> mark_remaining_layer_blocks(history::PageTree layer);
 
   store::ObjectStore& store_;
   MarkSink& sink_;
   const GcWalk& walk_;
+  const store::PartitionSet accepted_partitions_;
+  uint64_t missing_page_count_ = 0;
+  store::PartitionSet missing_page_partitions_;
+  Status damage_;  // Of the first missing page whose loss is not accepted.
   Semaphore leaf_slots_{max_concurrent_leaf_count};
   // The layers and interior pages whose pages are marked, in two generations, so that the set keeps
   // those that are still being met.

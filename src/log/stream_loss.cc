@@ -6,6 +6,7 @@
 #include "log/log_node_client.h"
 #include "log/stream_redundancy.h"
 #include "log/stream_sealer.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::log {
 namespace {
@@ -75,7 +76,7 @@ Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext conte
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   VARVE_CO_ASSIGN_OR_RETURN(const auto log_nodes, co_await list_log_node_records(context.meta));
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await meta::read_current_values(context.meta, {get_stream_key(id)}));
+                            co_await context.meta.get_current({get_stream_key(id)}));
   VARVE_CO_ASSIGN_OR_RETURN(auto record, meta::parse_versioned<StreamRecord>(entries.front()));
   if (!record.exists()) co_return std::nullopt;
   if (!record.value.is_recovered() &&
@@ -109,7 +110,7 @@ Task<Result<std::optional<BatchNumber>>> find_held_batch_loss(meta::NodeContext 
 }
 
 Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss,
-                                meta::ChangeClaim claim) {
+                                meta::OperationGuard guard) {
   StreamRecord& record = loss.record.value;
   record.set_is_recovered(true);
   record.set_last_batch(get_value(loss.last_intact_batch));
@@ -119,7 +120,7 @@ Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLo
   transaction.put(get_stream_key(id), loss.record.revision, record.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,
-      co_await meta::commit_under_claim(context.meta, std::move(transaction), claim));
+      co_await meta::commit_transaction(context.meta, {.guard = guard}, std::move(transaction)));
   if (!result.is_applied) {
     co_return make_error(StatusCode::kAborted, "the record of stream_id={} has changed", id);
   }

@@ -2,8 +2,8 @@
 
 #include "log/stream_options.h"
 #include "log/stream_record.h"
-#include "meta/change_claim.h"
 #include "meta/cluster/node_context.h"
+#include "meta/operation_guard.h"
 #include "meta/transactions.h"
 
 // Ends a stream that has lost more members than recovery tolerates. Only an administrator's command
@@ -32,6 +32,6 @@ Task<Result<std::optional<BatchNumber>>> find_held_batch_loss(meta::NodeContext 
 
 // Records last_intact_batch as the stream's end. kAborted means that its record has changed.
 Task<Status> accept_stream_loss(meta::NodeContext context, StreamId id, StreamLoss loss,
-                                meta::ChangeClaim claim);
+                                meta::OperationGuard guard);
 
 }  // namespace varve::log

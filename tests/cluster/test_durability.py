@@ -148,6 +148,7 @@ def test_short_rollback_of_a_busy_store_node_is_repaired(cluster):
 def test_administrator_accepts_the_loss_of_the_whole_log(cluster):
     for name in ("kept", "discarded"):
         cluster.create_disk(name, MEBIBYTE)
+    cluster.run("client", "grant", "host", "kept", "--force")
     assert cluster.run_json("cluster", "accept-loss")["disks"] == []
     with NbdClient(cluster.nodes[1].address, "kept") as client:
         client.write(0, b"old")
@@ -160,14 +161,25 @@ def test_administrator_accepts_the_loss_of_the_whole_log(cluster):
     wait_until(lambda: cluster.run_json("cluster", "accept-loss")["disks"] == ["kept"],
                "the lost stream was listed")
 
+    assert cluster.run_json("cluster", "accept-loss")["wait_seconds"] >= 300
+    cluster.create_disk("kept-recovered", MEBIBYTE)
+    result = cluster.run("cluster", "accept-loss", "--yes", "--hosts-are-off", check=False)
+    assert result.returncode == 1 and "is sealed, but has no clone yet" in result.stderr
+    assert cluster.run_json("cluster", "accept-loss")["disks"] == ["kept"]
+    result = cluster.run_json("cluster", "accept-loss", "--yes", "--hosts-are-off", "--suffix=-2")
+    assert [disk["name"] for disk in result["recovered_disks"]] == ["kept-2"]
+    assert "kept-2" in cluster.run("client", "list").stdout
+    assert "sealed" in cluster.run("disk", "undelete", "kept", check=False).stderr
+
     def accept_loss_and_check_health():
-        cluster.run("cluster", "accept-loss", "--yes")
+        cluster.run("cluster", "accept-loss", "--yes", "--hosts-are-off")
         return cluster.get_status()["health"] == "ok"
 
     wait_until(accept_loss_and_check_health, "health was ok")
     # On a slow machine the second write may have been folded too.
     expected = {1: b"old", 2: b"new"}[len(cluster.read_log("kept"))]
-    assert read_export(cluster.nodes[2].address, "kept")[:3] == expected
+    assert read_export(cluster.nodes[2].address, "kept-2")[:3] == expected
     cluster.run("disk", "purge", "discarded", "--yes", "--damaged")
-    assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["kept"]
+    assert [disk["name"] for disk in cluster.run_json("disk", "list")] == [
+        "kept-2", "kept-recovered"]
     cluster.run("cluster", "gc")

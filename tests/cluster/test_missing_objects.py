@@ -2,11 +2,15 @@
 
 import json
 import mmap
+import os
 import random
+import re
 from pathlib import Path
 
 from local_cluster import MEBIBYTE, wait_until
-from nbd_client import NbdClient
+from nbd_client import NbdClient, read_export
+
+CHUNK_PREFIX = b"VH\x03"
 
 
 def write_disk(cluster, address, name):
@@ -59,6 +63,40 @@ def test_scrub_and_health_name_the_disks_of_a_lost_block(start_cluster):
         cluster.run("disk", "purge", name, "--yes")
     cluster.run("cluster", "gc")
     cluster.wait_until_healthy()
+
+
+def damage_chunks(cluster):
+    """A chunk starts with "VH", its kind and its version, and is too short to be compressed."""
+    for node in cluster.nodes.values():
+        for path in node.directory.rglob("pack-*"):
+            offsets = [match.start() for match in re.finditer(CHUNK_PREFIX, path.read_bytes())]
+            with path.open("r+b") as file:
+                for offset in offsets:
+                    os.pwrite(file.fileno(), b"X", offset)
+
+
+def test_collection_resumes_once_the_damage_is_accepted(start_cluster):
+    cluster = start_cluster("--no-erasure-coding")
+    address = cluster.nodes[1].address
+    cluster.create_disk("damaged", MEBIBYTE)
+    with NbdClient(address, "damaged") as client:
+        client.write(0, random.randbytes(4096))
+        cluster.read_log("damaged")
+    result = cluster.run("disk", "accept-damage", "damaged", "--yes", check=False)
+    assert result.returncode == 1 and "found no page missing" in result.stderr
+    damage_chunks(cluster)
+    intact_data = write_disk(cluster, address, "intact")
+    write_disk(cluster, address, "garbage")
+    cluster.run("disk", "delete", "garbage", "--force")
+    cluster.run("disk", "purge", "garbage", "--yes")
+    result = cluster.run("cluster", "gc", check=False)
+    assert result.returncode == 1 and "varve disk accept-damage" in result.stderr
+
+    assert not cluster.run_json("disk", "accept-damage", "damaged", "--yes")["removed"]
+    cluster.run("cluster", "gc")
+    assert cluster.get_status()["stored_bytes"] < 3 * 0.75 * MEBIBYTE
+    assert read_export(address, "intact")[:MEBIBYTE // 2] == intact_data[:MEBIBYTE // 2]
+    assert "'damaged:" in str(cluster.get_status()["wait_reasons"])
 
 
 def test_health_reports_a_loss_without_a_scrub(start_cluster):

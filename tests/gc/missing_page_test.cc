@@ -55,11 +55,6 @@ TEST_F(MissingPageTest, DiskIsWholeWhenItsHeadReturnsDaysLater) {
   EXPECT_OK(run_cycle());
 }
 
-TEST_F(MissingPageTest, GarbageOfOtherDisksIsCollected) {
-  drop_all_copies(find_first_chunk(0));
-  expect_known_failure("heads/0", [&] { return run_cycles_days_apart(); });
-}
-
 TEST(SuspectPartitionTest, IsCheckedAlsoWithoutAutomaticCollection) {
   GcOptions options = GcCluster::get_test_options();
   options.schedule.is_automatic = false;

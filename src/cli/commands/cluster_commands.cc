@@ -231,35 +231,6 @@ Task<Status> run_audit(Session& session, const AuditArguments& arguments) {
   co_return Status();
 }
 
-struct AcceptLossArguments {
-  bool is_confirmed = false;
-};
-
-Task<Status> run_accept_loss(Session& session, const AcceptLossArguments& arguments) {
-  admin::Query query;
-  query.mutable_list_lost_streams();
-  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await session.admin.run_query(query));
-  std::set<std::string> names;
-  for (const admin::LostStream& stream : response.lost_streams()) {
-    names.insert(stream.disk_names().begin(), stream.disk_names().end());
-    if (!arguments.is_confirmed) continue;
-    admin::Change change;
-    change.set_accept_loss(stream.id());
-    VARVE_CO_RETURN_IF_ERROR((co_await session.admin.apply_change(change)).status());
-  }
-  std::string text = fmt::format(
-      "{} {} log streams. These disks {} their latest writes: [{}]",
-      arguments.is_confirmed ? "Ended" : "--yes would end", response.lost_streams_size(),
-      arguments.is_confirmed ? "may have lost" : "may then lose", fmt::join(names, ", "));
-  if (response.lost_streams().empty()) text = "No log stream has lost more than two nodes";
-  print_result(session.is_json,
-               {{"lost_streams", response.lost_streams_size()},
-                {"disks", names},
-                {"accepted", arguments.is_confirmed}},
-               text);
-  co_return Status();
-}
-
 }  // namespace
 
 void add_cluster_commands(CommandLine& command_line) {
@@ -287,14 +258,7 @@ void add_cluster_commands(CommandLine& command_line) {
       .add_option("--settle", audit.arguments.settled_change_id,
                   "End the change that an error named, and print its final outcome")
       ->type_name("ID");
-  auto accept_loss = command_line.add_command(
-      group,
-      {"accept-loss", "List, or give up, the recent writes that only lost nodes held",
-       "varve cluster accept-loss --yes"},
-      run_accept_loss);
-  accept_loss.app
-      .add_flag("--yes", accept_loss.arguments.is_confirmed, "Give those writes up permanently")
-      ->disable_flag_override();
+  add_accept_loss_command(command_line, group);
 }
 
 }  // namespace varve::cli

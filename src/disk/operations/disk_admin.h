@@ -9,6 +9,7 @@
 #include "disk/operations/cut.h"
 #include "disk/operations/disk_creator.h"
 #include "disk/operations/disk_deletion.h"
+#include "disk/operations/disk_sealing.h"
 #include "disk/operations/entry_range.h"
 #include "disk/operations/loss_acceptance.h"
 #include "disk/operations/operation_runner.h"
@@ -105,8 +106,18 @@ class DiskAdmin {
 
   // After more than two losses: see loss_acceptance.h.
   Task<Result<std::vector<LostStream>>> list_lost_streams() { return find_lost_streams(context_); }
-  Task<Status> accept_loss(StreamId stream_id, meta::ChangeClaim claim = {}) {
-    return end_lost_stream(context_, stream_id, std::move(claim));
+  Task<Status> accept_losses(std::vector<StreamId> stream_ids, bool are_hosts_off,
+                             meta::OperationGuard guard = {}) {
+    return end_lost_streams(context_, std::move(stream_ids), are_hosts_off, std::move(guard));
+  }
+  Task<Result<std::optional<DiskRecord>>> create_recovery_clone(RecoveryClone clone,
+                                                                std::string name,
+                                                                meta::OperationGuard guard = {}) {
+    return disk::create_recovery_clone(context_, creator_, std::move(clone), std::move(name),
+                                       std::move(guard));
+  }
+  Task<Result<bool>> discard_disk_with_lost_head(DiskId id, meta::OperationGuard guard = {}) {
+    return disk::discard_disk_with_lost_head(context_, id, std::move(guard));
   }
   Task<Status> discard_disk(std::string name, meta::ChangeClaim claim = {});
 

@@ -27,7 +27,8 @@ Status check_disk_size(uint64_t size_bytes) {
 Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::ChangeClaim claim) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(disk.name));
   DiskRecord record;
-  record.set_id(std::max<uint64_t>(context_.runtime.get_random(), 1));
+  record.set_id(disk.id != DiskId{} ? get_value(disk.id)
+                                    : std::max<uint64_t>(context_.runtime.get_random(), 1));
   record.set_name(disk.name);
   record.set_is_image(disk.is_image);
   record.set_is_temporary(disk.is_temporary);

@@ -13,6 +13,7 @@ struct NewDisk {
   bool is_temporary = false;
   // A size in bytes for an empty disk, or the state to clone.
   std::variant<uint64_t, DiskVersion> source;
+  DiskId id{};  // Zero selects a random one.
 };
 
 Status check_disk_size(uint64_t size_bytes);

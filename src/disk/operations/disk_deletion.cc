@@ -1,5 +1,6 @@
 #include "disk/operations/disk_deletion.h"
 
+#include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/retry.h"
 #include "disk/operations/loss_acceptance.h"
@@ -72,6 +73,12 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Chang
   while (disk.value.is_deleted()) {
     VARVE_CO_RETURN_IF_ERROR(
         co_await read_settled_name(context.meta, disk.value.name(), ReadMode::current));
+    if (disk.value.is_sealed() && is_rule_enforced("disk.sealed_disk_stays_deleted")) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "'{0}' was sealed by accept-loss, so it takes no further write; clone "
+                           "it with `varve disk create NEW_NAME --from {1}`",
+                           name, format_qualified_name(disk.value.name(), disk.value.id()));
+    }
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
     // An older release may have deleted the disk without a fence.
     disk.value.set_first_writable_epoch(disk.value.epoch() + 1);

@@ -4,8 +4,10 @@
 
 #include <set>
 
+#include "base/safety_rule.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/retention_holds.h"
+#include "disk/operations/disk_sealing.h"
 #include "disk/operations/loss_acceptance.h"
 #include "disk/protocol/owner_protocol.h"
 #include "history/expiry.h"
@@ -53,6 +55,11 @@ bool has_deletion_expired(const DiskRecord& record, const history::DiskHead& hea
 }
 
 Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
+  if (disk.value.is_sealed() && is_rule_enforced("disk.needed_sealed_disk_is_kept")) {
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_needed, co_await is_sealed_disk_needed(
+                                                        context.meta, DiskId{disk.value.id()}));
+    if (is_needed) co_return Status();
+  }
   co_return (co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time()))
       .status();
 }

@@ -358,7 +358,7 @@ TEST_F(LostTableTest, TableOfAStreamWithoutDisksDoesNotSuspendCollection) {
   EXPECT_OK(check_contents(2, "released", "released"));
 }
 
-TEST_F(LostTableTest, CollectionResumesWithoutAPurge) {
+TEST_F(LostTableTest, CollectionResumesOnceItsDisksAreDiscarded) {
   ASSERT_OK(fold_disk("intact"));
   const auto streams =
       run_admin(get_node(node_count - 1).get_context().meta.list(log::stream_key_prefix));
@@ -370,13 +370,27 @@ TEST_F(LostTableTest, CollectionResumesWithoutAPurge) {
         run(get_node(1).call(get_store(1).get_many({root}, store::CachePolicy::bypass)));
     destroy_copies(table.value().front());
   }
-  expect_known_failure("cannot read the heads", [&] {
-    const Status status = collect_garbage();
-    // Without a report of the disks, their timeout never begins.
-    const auto record =
-        run_admin(gc::read_cycle_record(get_node(node_count - 1).get_context().meta));
-    return record.value().damage().disks().empty() ? status : Status();
-  });
+  EXPECT_THAT(collect_garbage().ToString(), testing::HasSubstr("cannot read the heads"));
+  const auto catalog = run_admin(read_catalog(get_node(node_count - 1).get_context().meta));
+  const auto discard_disk = [&](const VersionedDisk& disk) {
+    return run_admin(get_admin().discard_disk_with_lost_head(DiskId{disk.value.id()}));
+  };
+  EXPECT_THAT(discard_disk(catalog->disks.front()).status().ToString(),
+              testing::HasSubstr("still serves the disk"));
+
+  ASSERT_OK(create_disk("later"));
+  const auto later =
+      run_admin(find_live_disk(get_node(node_count - 1).get_context().meta, "later"));
+  EXPECT_FALSE(discard_disk(later.value()).value());
+  get_host(0).kill();
+  for (int pass_count = 0; pass_count < 4; ++pass_count) {
+    run_admin(get_admin().recover_orphans()).IgnoreError();
+    run_for(3s);
+  }
+  ASSERT_OK(run(start_node(0)));
+  for (const VersionedDisk& disk : catalog->disks) EXPECT_TRUE(discard_disk(disk).value());
+  EXPECT_OK(collect_garbage());
+  EXPECT_OK(check_contents(1, "later", std::string(block_size, '\0')));
 }
 
 }  // namespace

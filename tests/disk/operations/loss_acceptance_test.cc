@@ -59,21 +59,49 @@ class LossAcceptanceTest : public testing::Test {
   Result<std::vector<LostStream>> list_lost_streams() {
     return cluster_.run_admin(cluster_.get_admin().list_lost_streams());
   }
-  // Returns the names of the affected disks.
+  // Returns the names of the affected disks. Their clones take the same names.
   std::vector<std::string> accept_losses() {
     std::vector<std::string> names;
+    std::vector<StreamId> ids;
     const std::vector<LostStream> streams = list_lost_streams().value();
     for (const LostStream& stream : streams) {
-      EXPECT_OK(cluster_.run_admin(cluster_.get_admin().accept_loss(stream.id)));
+      ids.push_back(stream.id);
       names.insert(names.end(), stream.disk_names.begin(), stream.disk_names.end());
+    }
+    EXPECT_OK(cluster_.run_admin(cluster_.get_admin().accept_losses(ids, /*are_hosts_off=*/true)));
+    meta::MetaStore& meta = cluster_.get_node(4).get_context().meta;
+    const std::vector<RecoveryClone> clones =
+        cluster_.run_admin(list_recovery_clones(meta)).value();
+    for (const RecoveryClone& clone : clones) {
+      if (!cluster_
+               .run_admin(
+                   cluster_.get_admin().create_recovery_clone(clone, clone.sealed_disk_name()))
+               .ok())
+        continue;
+      meta::Transaction removal;
+      removal.mutations.push_back(
+          {get_recovery_clone_key(DiskId{clone.sealed_disk_id()}), std::nullopt});
+      cluster_.get_etcd().apply(removal);
     }
     return names;
   }
-  Status resume_attachment(size_t node_index, const exports::ExportInfo& info) {
-    return cluster_
-        .attach(node_index,
-                {.resumed_disk_id = info.disk_id, .resumed_session_id = info.session_id})
-        .status();
+  std::string get_sealed_name() const {
+    return format_qualified_name("a", get_value(info_.disk_id));
+  }
+  // A node that does not own the disk only names the owner.
+  void expect_resumption_to_be_refused() {
+    size_t refusal_count = 0;
+    for (size_t index = 0; index < DiskCluster::node_count; ++index) {
+      if (!cluster_.get_host(index).is_running()) continue;
+      const Status status = cluster_
+                                .attach(index, {.resumed_disk_id = info_.disk_id,
+                                                .resumed_session_id = info_.session_id})
+                                .status();
+      if (absl::IsAlreadyExists(status)) continue;
+      EXPECT_TRUE(absl::IsPermissionDenied(status) || absl::IsNotFound(status)) << status;
+      ++refusal_count;
+    }
+    EXPECT_GT(refusal_count, 0);
   }
   void expect_cluster_to_work_again() {
     recover_orphans();
@@ -109,15 +137,12 @@ TEST_F(LossAcceptanceTest, RewindsToTheLastIntactWriteAndFencesItsClients) {
   EXPECT_FALSE(cluster_.collect_garbage().ok());
 
   EXPECT_THAT(accept_losses(), ElementsAre("a"));
-  EXPECT_EQ(resume_attachment(1, info_).code(), StatusCode::kPermissionDenied);
+  expect_resumption_to_be_refused();
   EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
-  // The fence outlasts a failover, which does not fence a client that attached after the loss.
-  const exports::ExportInfo later_info = cluster_.attach(1, "a")->get_attachment().get_info();
-  cluster_.get_host(1).kill();
-  EXPECT_EQ(resume_attachment(2, info_).code(), StatusCode::kPermissionDenied);
-  EXPECT_OK(resume_attachment(2, later_info));
   ASSERT_OK(cluster_.write_text(cluster_.attach(2, "a").value(), later_text));
-  EXPECT_OK(cluster_.check_contents(3, "a@2", later_text));
+  EXPECT_OK(cluster_.check_contents(3, "a@1", later_text));
+  EXPECT_OK(cluster_.check_contents(3, get_sealed_name() + "@1", folded_text));
+  EXPECT_EQ(cluster_.get_last_sequence(get_sealed_name()).value(), SequenceNumber{1});
   ASSERT_OK(cluster_.run(cluster_.start_stopped_nodes()));
   expect_cluster_to_work_again();
 }
@@ -159,7 +184,7 @@ TEST_F(LossAcceptanceTest, DropsTheWritesThatASuccessorAddedAfterTheLostOnes) {
 
   EXPECT_THAT(accept_losses(), ElementsAre("a"));
   EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
-  EXPECT_EQ(cluster_.get_last_sequence("a").value(), SequenceNumber{1});
+  EXPECT_EQ(cluster_.get_last_sequence(get_sealed_name()).value(), SequenceNumber{1});
   expect_cluster_to_work_again();
 }
 
@@ -185,7 +210,7 @@ TEST_F(LossAcceptanceTest, ListsADiskWhoseHandedOverEntriesAreLostWhileTheirStre
   EXPECT_THAT(accept_losses(), ElementsAre("a"));
   EXPECT_OK(cluster_.write_text(neighbor, later_text));
   cluster_.run_for(20s);
-  EXPECT_EQ(resume_attachment(1, info_).code(), StatusCode::kPermissionDenied);
+  expect_resumption_to_be_refused();
   EXPECT_OK(cluster_.check_contents(1, "a", unfolded_text));
   expect_cluster_to_work_again();
 }
@@ -200,10 +225,10 @@ TEST_F(LossAcceptanceTest, DiscardingADiskWithALostHeadLetsCollectionRun) {
   ASSERT_OK(cluster_.run(cluster_.start_stopped_nodes()));
   recover_orphans();
   EXPECT_THAT(accept_losses(), SizeIs(1));
-  EXPECT_FALSE(cluster_.run_admin(cluster_.get_admin().delete_disk("a")).ok());
   EXPECT_FALSE(cluster_.collect_garbage().ok());
 
   ASSERT_OK(cluster_.run_admin(cluster_.get_admin().discard_disk("a")));
+  EXPECT_THAT(accept_losses(), ElementsAre("a"));  // Its clone was still pending.
   expect_cluster_to_work_again();
   EXPECT_OK(cluster_.create_disk("a"));
 }

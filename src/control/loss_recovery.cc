@@ -1,0 +1,111 @@
+#include "control/loss_recovery.h"
+
+#include "base/parse.h"
+#include "control/grants.h"
+#include "gc/accepted_damage.h"
+#include "meta/transaction_runner.h"
+#include "runtime/combinators.h"
+
+namespace varve::control {
+namespace {
+
+constexpr size_t max_concurrent_clone_count = 32;
+constexpr const char* default_clone_suffix = "-recovered";
+
+Task<Status> copy_grant(meta::MetaStore& meta, admin::Grant grant, const disk::DiskRecord& clone,
+                        const meta::OperationGuard& guard) {
+  const std::vector<std::string> keys{get_grant_key(grant.client_name(), DiskId{grant.disk_id()}),
+                                      get_grant_key(grant.client_name(), DiskId{clone.id()})};
+  grant.set_disk_id(clone.id());
+  grant.set_disk_name(clone.name());
+  const auto body = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await attempt.read_many(keys));
+    if (entries[0].exists() && !entries[1].exists()) attempt.put_message(keys[1], grant);
+    co_return Status();
+  };
+  co_return (co_await meta::run_transaction(meta, {.guard = guard}, body)).status();
+}
+
+Task<Status> remove_key(meta::MetaStore& meta, std::string key, const meta::OperationGuard& guard) {
+  const auto body = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry, co_await attempt.read(key));
+    if (entry.exists()) attempt.remove(key);
+    co_return Status();
+  };
+  co_return (co_await meta::run_transaction(meta, {.guard = guard}, body)).status();
+}
+
+Task<Result<admin::ChangeResponse>> finish_recovery_clones(meta::MetaStore& meta,
+                                                           DiskAdminProxy disks, std::string suffix,
+                                                           meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto clones, co_await disk::list_recovery_clones(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto grants, co_await list_grants(meta));
+  admin::ChangeResponse response;
+  const auto finish_clone = [&](size_t index) -> Task<Status> {
+    const disk::RecoveryClone& clone = clones[index];
+    const std::string sealed_name =
+        disk::format_qualified_name(clone.sealed_disk_name(), clone.sealed_disk_id());
+    const auto record = co_await disks.call(&disk::DiskAdmin::create_recovery_clone, clone,
+                                            clone.sealed_disk_name() + suffix, guard);
+    if (!record.ok()) {
+      co_return make_error(record.status().code(),
+                           "'{}' is sealed, but has no clone yet; repeat the command, with "
+                           "another --suffix if the name is the cause: {}",
+                           sealed_name, record.status());
+    }
+    if (record->has_value()) {
+      for (const admin::Grant& grant : grants) {
+        if (grant.disk_id() != clone.sealed_disk_id()) continue;
+        VARVE_CO_RETURN_IF_ERROR(co_await copy_grant(meta, grant, **record, guard));
+      }
+      admin::RecoveredDisk& recovered_disk = *response.add_recovered_disks();
+      recovered_disk.set_sealed_name(sealed_name);
+      recovered_disk.set_clone_name((*record)->name());
+    }
+    co_return co_await remove_key(
+        meta, disk::get_recovery_clone_key(DiskId{clone.sealed_disk_id()}), guard);
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await attempt_each_concurrently(clones.size(), max_concurrent_clone_count, finish_clone));
+  co_return response;
+}
+
+}  // namespace
+
+Task<Result<admin::ChangeResponse>> accept_losses(meta::NodeContext context, DiskAdminProxy disks,
+                                                  admin::AcceptLosses request,
+                                                  meta::OperationGuard guard) {
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete("accepting a loss"));
+  const std::string suffix = request.has_suffix() ? request.suffix() : default_clone_suffix;
+  VARVE_CO_RETURN_IF_ERROR(validate_name("disk" + suffix));
+  std::vector<StreamId> stream_ids;
+  for (const uint64_t id : request.stream_ids()) stream_ids.push_back(StreamId{id});
+  VARVE_CO_RETURN_IF_ERROR(co_await disks.call(&disk::DiskAdmin::accept_losses, stream_ids,
+                                               request.are_hosts_off(), guard));
+  co_return co_await finish_recovery_clones(context.meta, disks, suffix, guard);
+}
+
+Task<Result<admin::ChangeResponse>> accept_damage(meta::NodeContext context, DiskAdminProxy disks,
+                                                  admin::AcceptDamage request,
+                                                  meta::OperationGuard guard) {
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete("accepting damage"));
+  admin::ChangeResponse response;
+  std::string name = gc::all_disks_name;
+  if (!request.is_all()) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const disk::VersionedDisk disk,
+        co_await disk::find_live_or_deleted_disk(context.meta, request.name()));
+    name = disk::format_qualified_name(disk.value.name(), disk.value.id());
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_discarded,
+                              co_await disks.call(&disk::DiskAdmin::discard_disk_with_lost_head,
+                                                  DiskId{disk.value.id()}, guard));
+    response.set_is_disk_discarded(is_discarded);
+    if (is_discarded) co_return response;
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await gc::record_accepted_damage(context.meta, name, guard));
+  co_return response;
+}
+
+}  // namespace varve::control
