@@ -1,6 +1,7 @@
 #include "control/migrations.h"
 
 #include "disk/catalog/catalog_index.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::control {
 namespace {
@@ -9,10 +10,30 @@ Task<Status> index_images(MigrationContext context) {
   return disk::complete_image_index(context.node.meta);
 }
 
+// A removed node may be paused, and would resume with the code of the previous version. Each of its
+// transactions compares its incarnation.
+Task<Status> fence_removed_nodes(MigrationContext context) {
+  std::vector<std::string> keys;
+  for (const auto& [id, node] : context.node.membership.get_nodes()) {
+    if (node.is_removed()) keys.push_back(fmt::format("incarnations/{}", id));
+  }
+  for (const std::string& key : keys) {
+    const auto body = [&](meta::Attempt& attempt) -> Task<Status> {
+      VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry, co_await attempt.read(key));
+      if (entry.exists()) attempt.put(key, "removed");
+      co_return Status();
+    };
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await meta::run_transaction(context.node.meta, {.guard = context.guard}, body));
+  }
+  co_return Status();
+}
+
 }  // namespace
 
 std::vector<Migration> list_migrations() {
   return {
+      {"fence_removed_nodes", MigrationPhase::before_switch, fence_removed_nodes},
       {"index_images", MigrationPhase::before_switch, index_images},
   };
 }

@@ -201,6 +201,13 @@ Task<Status> join_cluster_version(meta::MetaStore& meta) {
   co_return Status();
 }
 
+Task<> refuse_older_peers(meta::Membership& membership, rpc::IncarnationTable& peers) {
+  constexpr uint32_t version = get_value(supported_cluster_version);
+  peers.set_versions(version, /*required_version=*/0);
+  while (!membership.has_version(supported_cluster_version)) co_await membership.wait_for_change();
+  peers.set_versions(version, version);
+}
+
 Task<Status> exclude_unsupported_releases(meta::MetaStore& meta, rpc::RpcClient& rpc, NodeId own_id,
                                           std::string cluster_id) {
   for (uint64_t attempt_count = 1;; ++attempt_count) {

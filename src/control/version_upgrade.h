@@ -2,6 +2,7 @@
 
 #include "control/migrations.h"
 #include "meta/cluster/cluster_version.h"
+#include "rpc/incarnation_table.h"
 
 namespace varve::control {
 
@@ -52,6 +53,12 @@ class VersionUpgrade {
 // Fails with kFailedPrecondition if the cluster needs a newer binary. Gives a cluster without nodes
 // the version of this binary. Call it before a node registers.
 Task<Status> join_cluster_version(meta::MetaStore& meta);
+
+// Runs for the life of a node. Once the cluster has this binary's version, the node exchanges no
+// request with an older process, such as one that was paused between its check and its
+// registration. Without peers, that process gets no cluster time, and so neither serves a disk nor
+// is elected.
+Task<> refuse_older_peers(meta::Membership& membership, rpc::IncarnationTable& peers);
 
 // This binary cannot run beside releases 0.1.0 and 0.2.0. Fails with kFailedPrecondition, and
 // changes nothing, if such a node is running. Otherwise keeps all older binaries from starting, if

@@ -119,6 +119,8 @@ Task<Status> Node::start_roles() {
 }
 
 Task<Status> Node::start_control_loop() {
+  control_loop_.get_tasks().spawn(control::refuse_older_peers(control_loop_.get_membership(),
+                                                              session_.get_incarnation_table()));
   rpc::RpcServer& server = control_loop_.get_rpc_server();
   clock_.emplace(get_id(), control_loop_.get_runtime(), control_loop_.get_meta(),
                  control_loop_.get_rpc_client(), control_loop_.get_membership(), server,

@@ -75,7 +75,7 @@ Task<Status> ClientConnection::receive_responses() {
     record_received_frame();
     VARVE_CO_ASSIGN_OR_RETURN(Frame frame, co_await read_frame(reader));
     const auto code = static_cast<StatusCode>(frame.header.status_code);
-    // An older server does not know the method, and returns kUnimplemented.
+    // Releases 0.1.0 and 0.2.0 return kUnimplemented, by which a starting node detects them.
     if (frame.header.method == identify_method && code == StatusCode::kUnavailable)
       co_return make_error(code, "{}", to_string_view(frame.body));
     if (frame.header.method == incarnation_method && code == StatusCode::kOk &&

@@ -5,6 +5,10 @@
 namespace varve::rpc {
 
 Status PeerIncarnation::check_is_latest() const {
+  if (required_version_ != nullptr && supported_version_ < required_version_->load()) {
+    return make_error(StatusCode::kUnavailable, "the peer does not support cluster version {}",
+                      required_version_->load());
+  }
   if (latest_number_ == nullptr || latest_number_->load() <= number_) return {};
   return make_error(StatusCode::kUnavailable, "another process has replaced the peer as node {}",
                     node_id_);
@@ -15,6 +19,12 @@ void IncarnationTable::set_own_incarnation(NodeId node_id, int64_t number) {
   const std::scoped_lock lock(mutex_);
   own_id_ = node_id;
   own_number_ = number;
+}
+
+void IncarnationTable::set_versions(uint32_t supported_version, uint32_t required_version) {
+  const std::scoped_lock lock(mutex_);
+  supported_version_ = supported_version;
+  required_version_ = required_version;
 }
 
 PeerIncarnation IncarnationTable::observe_incarnation(NodeId node_id, int64_t number) {
@@ -33,6 +43,7 @@ Buffer IncarnationTable::encode_own_incarnation() const {
   ByteWriter body;
   body.write(own_id_);
   body.write(own_number_);
+  body.write(supported_version_);
   return body.to_buffer();
 }
 
@@ -40,7 +51,10 @@ PeerIncarnation IncarnationTable::observe_peer(ByteSpan body) {
   ByteReader reader(body);
   const auto node_id = reader.read<NodeId>();
   const auto number = reader.read<int64_t>();
-  return number > 0 ? observe_incarnation(node_id, number) : PeerIncarnation();
+  PeerIncarnation peer = number > 0 ? observe_incarnation(node_id, number) : PeerIncarnation();
+  if (reader.get_remaining_size() > 0) peer.supported_version_ = reader.read<uint32_t>();
+  peer.required_version_ = &required_version_;
+  return peer;
 }
 
 }  // namespace varve::rpc

@@ -97,6 +97,27 @@ def test_every_state_of_fixture_is_restored(archive_path):
         assert scrub["checked_copies"] > 0 and scrub["corrupt_copies"] == 0
 
 
+def test_upgrade_waits_for_a_stopped_node_until_it_is_removed():
+    with LocalCluster(base_ports=[FIXTURE_BASE_PORT]) as cluster:
+        digests = extract_fixture(cluster, FIXTURE_DIRECTORY / "format-2-de1f7e8-copies.tar.xz")
+        with run_etcd_members(cluster):
+            for node_id in range(1, 5):
+                cluster.spawn(f"node-{node_id}", "node", "run", "--id", node_id)
+            wait_until(lambda: [node["state"] for node in cluster.get_status()["nodes"]].count(
+                "up") == 4, "four nodes were up")
+            status = cluster.get_status()
+            assert status["cluster_version"] == 2 and "nodes [5]" in str(status["warnings"])
+            for command in ("cluster gc", "node drain 1", "node remove 1 --force"):
+                result = cluster.run(*command.split(), check=False)
+                assert result.returncode == 1 and "until nodes [5] run" in result.stderr, command
+
+            cluster.run("node", "remove", 5, "--force")
+            wait_until(lambda: cluster.get_status()["cluster_version"] == 3, "the version rose")
+            cluster.run("cluster", "gc")
+            state = read_export(status["nodes"][0]["nbd_address"], "clone")
+            assert hashlib.sha256(state).hexdigest() == digests["clone"][-1]
+
+
 def test_stripes_deduplicate_against_blocks_of_format_1():
     with LocalCluster("--erasure-coding", base_ports=[FIXTURE_BASE_PORT]) as cluster:
         digests = start_fixture(cluster, FIXTURE_DIRECTORY / "format-1.tar.xz")

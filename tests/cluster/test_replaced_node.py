@@ -4,8 +4,6 @@ import os
 import re
 import shutil
 
-import pytest
-
 from local_cluster import MEBIBYTE, try_reserve_ports, wait_until
 from nbd_client import NbdClient, read_export
 from test_device_faults import add_device, needs_mounts
@@ -93,14 +91,6 @@ def test_former_host_does_not_evict_a_replacement_with_a_copy_of_it(cluster):
     cluster.nodes[1].kill()
     shutil.copytree(cluster.nodes[1].directory, cluster.scratch_directory / "replacement/data")
     assert "another process replaced" in check_former_host_is_refused(cluster)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="an older release leaves no generation in its directories")
-def test_former_host_of_an_older_release_does_not_evict_its_replacement(cluster):
-    cluster.nodes[1].kill()
-    (cluster.nodes[1].directory / "generation").unlink()
-    check_former_host_is_refused(cluster)
 
 
 def test_node_starts_after_a_crash_before_it_stored_its_generation(cluster):

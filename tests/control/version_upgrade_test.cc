@@ -149,6 +149,18 @@ TEST(VersionUpgradeTest, ReadinessDelaysTheUpgradeForABoundedTime) {
   EXPECT_OK(cluster.check_upgrade_is_complete());
 }
 
+TEST(VersionUpgradeTest, FencesARemovedNodeThatMayBePaused) {
+  UpgradingCluster cluster;
+  for (const char* key : {"incarnations/2", "incarnations/3"}) cluster.get_etcd().put(key, "nonce");
+  cluster.get_node(2).update_record([](meta::NodeRecord& node) { node.set_is_removed(true); });
+  std::vector<Migration> migrations = list_migrations();
+  std::erase_if(migrations,
+                [](const Migration& other) { return other.name != "fence_removed_nodes"; });
+  ASSERT_OK(cluster.advance_upgrade(0, cluster.create_upgrade(0, migrations)));
+  EXPECT_EQ(cluster.get_etcd().get_store().get("incarnations/2").value, "nonce");
+  EXPECT_EQ(cluster.get_etcd().get_store().get("incarnations/3").value, "removed");
+}
+
 class VersionJoinTest : public testing::Test {
  protected:
   static meta::NodeRecord make_record(uint32_t id) {

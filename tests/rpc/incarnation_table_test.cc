@@ -63,6 +63,21 @@ TEST_F(IncarnationTableTest, RunningRequestOfASupersededProcessIsNotConfirmed) {
   EXPECT_EQ(call_process(former_, peer_, slow_method), StatusCode::kUnavailable);
 }
 
+TEST_F(IncarnationTableTest, PeerWithoutTheRequiredVersionIsRefusedInBothDirections) {
+  TestProcess older(*this, 4, 2, 13);
+  for (TestProcess* process : {&peer_, &replacement_}) process->table.set_versions(3, 0);
+  EXPECT_EQ(call_process(older, peer_), StatusCode::kOk);
+  EXPECT_EQ(call_process(peer_, older), StatusCode::kOk);
+  peer_.table.set_versions(3, 3);
+  // The first iteration uses the open connections, and the second new ones.
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(call_process(older, peer_), StatusCode::kUnavailable);
+    EXPECT_EQ(call_process(peer_, older), StatusCode::kUnavailable);
+    run_for(1s);
+  }
+  EXPECT_EQ(call_process(replacement_, peer_), StatusCode::kOk);
+}
+
 TEST_F(IncarnationTableTest, OlderReleaseAndUnregisteredProcessAreServed) {
   EXPECT_EQ(call_process(replacement_, peer_), StatusCode::kOk);
   TestProcess older(*this, 4, 3, std::nullopt);
