@@ -14,11 +14,11 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | open |
 | [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | open |
 | [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | open |
 | [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | open |
 | [A loss that was long repaired made two dead nodes need `--force`](bugs/removal-counts-repaired-loss.md) | 2027-01-09 | open |
+| [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
 | [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |
 | [A command waited for ever on a node that had lost etcd](bugs/command-waits-on-node-without-etcd.md) | 2027-01-09 | fixed |
 | [One cut link made commands fail](bugs/commands-over-cut-link.md) | 2027-01-09 | fixed |

@@ -41,3 +41,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | The pin of a gateway's export outlasts its server. | `disk.attachment_pin_outlasts_holder` | `disk`: `PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
 | A client attaches only the disk id that a current grant names. | `nbd.attach_authorized_disk_id` | `nbd`: `AttachesOnlyTheDiskIdThatWasAuthorized` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
 |  | `control.grant_reads_are_current` | `control`: `RevokedGrantIsRefusedDespiteStaleReads` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
+| A disk that may have lost writes takes no further one. | `disk.accepted_loss_seals_disks` | `disk`: `AcceptedLossReusesNoSequenceNumber` | [accepted-loss](../log/bugs/accepted-loss-reuses-sequences.md) |
+| | `disk.sealed_disk_stays_deleted` | `disk`: `AcceptedLossReusesNoSequenceNumber` | [accepted-loss](../log/bugs/accepted-loss-reuses-sequences.md) |
+| A sealed disk does not expire before its clone exists. | `disk.needed_sealed_disk_is_kept` | `disk`: `SealedDiskDoesNotExpireBeforeItsCloneExists` | [accepted-loss](../log/bugs/accepted-loss-reuses-sequences.md) |
+| A cut-off owner acknowledges nothing after an accepted loss. | `disk.accepted_loss_waits_for_writer` | `disk`: `RemovedOwnerAcknowledgesNoWriteAfterAnAcceptedLoss` | [accepted-loss](../log/bugs/accepted-loss-reuses-sequences.md) |
+| | `log.acknowledgement_needs_etcd` | `disk`: `RemovedOwnerAcknowledgesNoWriteAfterAnAcceptedLoss` | [accepted-loss](../log/bugs/accepted-loss-reuses-sequences.md) |

@@ -1,6 +1,6 @@
 # Older nodes applied changes wrongly during the upgrade
 
-Date: 2027-01-09. Commit: 52412f0. Status: open.
+Date: 2027-01-09. Commit: 52412f0. Status: fixed.
 
 **Found by** a model testing the operator's tools, and one reading the changelog.
 
@@ -18,3 +18,6 @@ an unused id can be any of 2^32, so no release can write such a value for each.
 **Tests.** `RefusesOnlyWhatAnOlderNodeWouldApplyWrongly`, and `OlderBinaryThatWasPausedAfterItsCheckCannotRegister`, expected to fail, in `tests/control`.
 
 **Cost.** Those changes wait for the end of the upgrade, or need `--force`.
+
+**Closed by [cluster version 3](../../meta/decisions/cluster-version-3.md).** Nodes of 0.1.0 and 0.2.0 are stopped before the upgrade, so the restrictions and their test are deleted. A late process of de1f7e8 is refused by its peers:
+`PeerWithoutTheRequiredVersionIsRefusedInBothDirections`.

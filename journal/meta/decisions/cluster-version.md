@@ -20,3 +20,5 @@ is paused for longer than that between its two etcd requests, or that reads from
 the new messages, and `cluster status --json` shows its `supported_version`.
 
 A fifth of the simulator's seeds start at version 1 and switch under load. `bench/fault_run --upgrade-from` does so with the released binary.
+
+[Version 3](cluster-version-3.md) adds migrations, and closes the race with a paused binary.

@@ -1,6 +1,6 @@
 # A replaced host that booted again evicted its replacement
 
-Date: 2027-01-09. Commit: 56fbeb0. Status: open.
+Date: 2027-01-09. Commit: 56fbeb0. Status: limit.
 
 **Found by** a model reviewing the [fencing of replaced processes](replaced-process-keeps-serving.md), which caused it.
 
@@ -30,3 +30,7 @@ An older release neither reads nor writes a generation, so nothing stops its bin
 `test_former_host_without_its_device_does_not_evict_its_replacement`, `test_former_host_does_not_evict_a_replacement_with_a_copy_of_it`.
 
 **Cost.** A copy of a node's directories from before it last started empty or changed its address needs `superseded` deleted. A path that was once on its own file system must be on one again. One file per directory, one etcd key per node, and two etcd requests per start. Not measured.
+
+**Since [cluster version 3](../../meta/decisions/cluster-version-3.md)** an older binary is refused before it registers, so such a host evicts nothing by booting. What remains needs an operator to install the new release on it
+without emptying its directories, which the docs state as a limit. Refusing every directory with data and no generation was rejected: it would also refuse a node whose device was full when it first wrote one.
+The expected failure is deleted; it ran the current binary, which is that remaining case.
