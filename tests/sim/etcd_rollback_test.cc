@@ -79,6 +79,9 @@ class RollbackCluster : public NodeCluster {
 
   Status check_refusal() {
     run_for(20s);
+    const Result<admin::DiskDetails> details = run(get_admin().describe_disk("a"));
+    if (details.ok() && details->last_sequence() < 2)
+      return absl::DataLossError("a read lacks a write");
     const Result<std::string> text = run(read_text("a"), 20s);
     if (text.ok() && *text != "new") return absl::DataLossError("a read lacks a write");
     const Result<admin::ClusterStatus> status = run(get_admin().get_status());
