@@ -29,6 +29,12 @@ With both revisions no periodic write is needed, and no drop or sweep waits for 
 - **Peers exchange numbers, not verdicts.** A starting node asks all peers, for at most 500 ms, and a refusing node tells them every second. Each compares the numbers with the etcd that it reaches.
   Nothing has to be cleared afterwards: when etcd has its newest data again, running and waiting nodes continue. A running node that only a peer can convict has used the older state, and restarts.
 
+## Cost
+
+A script sent a transaction like a fold's, with four comparisons and a put of 200 bytes, 1,500 times to one etcd 3.4.23, alternately without and with the put of the identity key.
+etcd took 1,172, 917, 1,108 and 1,164 µs of CPU time per commit without it, and 1,092, 983, 1,418 and 1,403 with it: about 12% more, on a saturated machine. A commit is still one request.
+The [session](transaction-runner.md#the-session) saves more than that, one read per server thread and second. A busy node syncs one block at most five times a second.
+
 ## What failed
 
 - The failure branch of a logged read deleted the identity key, since that branch ran only where the key was absent. With a comparison of revisions it would have deleted the key from the older etcd. It now deletes a key that never exists.
