@@ -8,11 +8,14 @@
 #include <csignal>
 #include <cstring>
 
+#include "base/background_log.h"
+
 namespace varve::node {
 namespace {
 
 // Allocates nothing and takes no lock of the logger.
 void log_stack_and_exit(int signal_number) {
+  flush_log_before_crash();
   std::array<char, 64> line;
   const auto result = fmt::format_to_n(line.data(), line.size(), "event=crash signal=SIG{}\n",
                                        ::sigabbrev_np(signal_number));

@@ -8,6 +8,7 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/background_log.h"
 #include "meta/etcd/etcd_identity.h"
 #include "meta/etcd/etcd_store.h"
 #include "node/allocator.h"
@@ -116,6 +117,7 @@ class NodeProcess {
       }
     }
     if (absl::IsAborted(status) && node.is_ready()) restart_process();
+    flush_log();
     std::_Exit(EXIT_FAILURE);
   }
 
@@ -195,9 +197,10 @@ class NodeProcess {
                                 ? Status()
                                 : probe_data_directory(directory);
       if (status.ok()) return false;
-      faults.push_back(fmt::format(
-          "the device of '{}' has failed and is not used: {}; replace it and restart the node",
-          directory.string(), status));
+      faults.push_back(
+          fmt::format("the device of '{}' has failed and is not used: {}; remount it and restart "
+                      "the node, which keeps its data, and replace it only if it fails again",
+                      directory.string(), status));
       spdlog::error("event=device_excluded error=\"{}\"", status);
       return true;
     });
@@ -209,6 +212,7 @@ class NodeProcess {
   Status probe_required_devices() const {
     for (const Path& directory : node_.list_device_directories()) {
       VARVE_RETURN_IF_ERROR(probe_data_directory(directory));
+      VARVE_RETURN_IF_ERROR(check_sector_size(directory / "identity"));
     }
     return {};
   }
@@ -365,6 +369,7 @@ Status run_node_process(const ClusterConfig& config, NodeId id) {
   umask(0077);
   std::signal(SIGPIPE, SIG_IGN);
   spdlog::set_level(spdlog::level::info);
+  start_background_log();
   return NodeProcess(config, *node).run_process();
 }
 

@@ -7,6 +7,7 @@
 #include <cstring>
 #include <fstream>
 
+#include "base/background_log.h"
 #include "node/host_files.h"
 
 namespace varve::node {
@@ -39,6 +40,7 @@ void restart_process() {
       environment.push_back(*entry);
   }
   environment.push_back(nullptr);
+  flush_log();
   ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
   ::execve("/proc/self/exe", arguments.data(), environment.data());
   spdlog::error("event=restart_failed error=\"{}\"", make_errno_error("execute", "/proc/self/exe"));

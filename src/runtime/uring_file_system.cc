@@ -259,6 +259,17 @@ Result<std::vector<std::string>> list_directory_now(const std::string& path) {
 
 }  // namespace
 
+Status check_sector_size(const std::string& path) {
+  struct statx attributes{};
+  VARVE_RETURN_IF_ERROR(check_system_call(
+      ::statx(AT_FDCWD, path.c_str(), 0, STATX_DIOALIGN, &attributes), "statx", path));
+  if (attributes.stx_dio_offset_align <= Buffer::direct_io_alignment) return {};
+  return make_error(StatusCode::kFailedPrecondition,
+                    "the device of path={} has sectors of {} bytes, and varve needs at most {}; "
+                    "format the device with smaller logical sectors, or use another",
+                    path, attributes.stx_dio_offset_align, Buffer::direct_io_alignment);
+}
+
 Status wait_for_earlier_file_operations(const std::string& directory) {
   const Result<std::vector<std::string>> names = list_directory_now(directory);
   if (!names.ok()) return absl::IsNotFound(names.status()) ? Status() : names.status();

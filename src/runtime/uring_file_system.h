@@ -29,4 +29,8 @@ class UringFileSystem final : public FileSystem {
   UringRuntime& runtime_;
 };
 
+// Fails unless the device of the regular file at path takes direct writes of
+// Buffer::direct_io_alignment bytes. It blocks.
+Status check_sector_size(const std::string& path);
+
 }  // namespace varve

@@ -150,6 +150,7 @@ def test_failed_device_takes_only_its_own_data_out_of_service(cluster):
         device.fail()
         wait_for_reason(cluster, f"node 1: the device of '{device.mount_point}/varve' has failed")
         wait_for_reason(cluster, "is not used")
+        wait_for_reason(cluster, "remount it and restart the node")
         wait_until(lambda: len(cluster.get_status()["wait_reasons"]) == 1, "the repair ended")
         assert all(path.stat().st_ino == inode for path, inode in packs.items())
 
@@ -159,6 +160,30 @@ def test_failed_device_takes_only_its_own_data_out_of_service(cluster):
         cluster.start()
         cluster.wait_until_healthy()
         assert read_export(cluster.nodes[1].address, "a") == contents
+
+
+@needs_mounts
+def test_device_with_large_sectors_is_refused_with_the_cause(cluster):
+    enter_mount_namespace()
+    image_path = cluster.scratch_directory / "image"
+    run_program("truncate", "-s", "1G", image_path)
+    result = run_program("losetup", "--find", "--show", "--sector-size", 16384, image_path,
+                         check=False)
+    if result.returncode != 0:
+        pytest.skip("the kernel has no loop devices with sectors above the page size")
+    with contextlib.ExitStack() as stack:
+        device_path = result.stdout.strip()
+        stack.callback(run_program, "losetup", "--detach", device_path)
+        run_program("mkfs.ext4", "-q", "-F", "-b", 16384, device_path)
+        node = cluster.nodes[1]
+        node.kill()
+        contents = shutil.copytree(node.directory, cluster.scratch_directory / "copy")
+        if run_program("mount", device_path, node.directory, check=False).returncode != 0:
+            pytest.skip("the kernel's ext4 has no blocks above the page size")
+        stack.callback(run_program, "umount", "--lazy", node.directory)
+        shutil.copytree(contents, node.directory, dirs_exist_ok=True)
+        result = cluster.run("node", "run", "--id", 1, check=False)
+        assert result.returncode == 1 and "has sectors of 16384 bytes" in result.stderr
 
 
 @needs_mounts

@@ -40,7 +40,6 @@ def test_gateway_outlasts_the_reader_of_its_log(cluster):
             assert client.read(0, 3) == b"one"
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the event loop writes the log")
 def test_gateway_serves_while_its_log_is_not_read(cluster):
     with run_gateway_with_log_pipe(cluster) as (address, _, log_path):
         cluster.create_disk("other", MEBIBYTE)
