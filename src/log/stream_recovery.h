@@ -29,6 +29,7 @@ class RecoveredStream {
 
   // The final root of the stream; zero if it never folded.
   Hash get_root() const { return root_; }
+  bool is_handover() const { return is_handover_; }
   uint32_t get_accepted_loss_count() const { return accepted_loss_count_; }
   // Returns the entries of one disk that follow the fold point, in order, without payloads. Calls
   // for many disks share their requests to the log nodes. Both reads return kUnavailable if no

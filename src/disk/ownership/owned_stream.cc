@@ -64,12 +64,13 @@ void OwnedStream::add_to_status(DiskServerStatus& status) const {
   for (const auto& [disk_id, disk] : state_.disks) {
     if (disk->is_closed()) continue;
     recovered_bytes += disk->recovered.get_total_bytes();
+    status.has_degraded_entries |= disk->recovered.has_fenced_source();
     status.attachment_count += disk->attachments.get_open().size();
     ++status.owned_disk_count;
   }
   status.unfolded_bytes += state_.backlog.get_total_bytes() + recovered_bytes;
 
-  status.has_degraded_entries |= recovered_bytes > 0 || state_.writer->is_fold_high_priority();
+  status.has_degraded_entries |= state_.writer->is_fold_high_priority();
   fold_pipeline_.add_to_status(status);
   if (state_.writer->has_single_domain_batches()) {
     status.wait_reasons.emplace_back(

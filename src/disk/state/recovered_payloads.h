@@ -36,6 +36,12 @@ class RecoveredPayloads {
   // Zero if nothing was recovered.
   SequenceNumber get_last_sequence() const { return last_sequence_; }
   uint64_t get_total_bytes() const { return total_bytes_; }
+  // False if all entries were handed over. The log nodes of a live stream still hold those, and its
+  // record shows whether one of them is impaired.
+  bool has_fenced_source() const {
+    return std::ranges::any_of(sources_,
+                               [](const Source& source) { return !source.stream->is_handover(); });
+  }
 
   // For a fold. No ReadHold drops these payloads.
   Task<Status> load_payloads_through(UnfoldedEntries& entries, SequenceNumber last_sequence);

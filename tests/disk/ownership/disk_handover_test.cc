@@ -54,6 +54,25 @@ TEST(DiskHandoverTest, MoveNeedsNoFoldAndDisturbsNoOtherDisk) {
   EXPECT_OK(cluster.write_text(cluster.other_client, text));
 }
 
+TEST(DiskHandoverTest, OnlyATakeoverMakesEntriesDegraded) {
+  for (const bool is_takeover : {false, true}) {
+    HandoverCluster cluster;
+    ASSERT_OK(cluster.write_text(cluster.client, text));
+    // The new owner cannot fold the entries at once.
+    for (size_t index = 0; index < DiskCluster::node_count; ++index)
+      cluster.get_host(index).get_disk().get_options().latency = {200ms, 200ms};
+    if (is_takeover) cluster.get_host(0).kill();
+    if (!is_takeover) ASSERT_OK(cluster.run(cluster.release_disk()));
+    const Result<TestClient> client = cluster.attach(1, "a");
+    ASSERT_OK(client);
+    const DiskServerStatus status =
+        cluster.run(cluster.get_node(client->node_index)
+                        .call(cluster.get_service(client->node_index).get_status()));
+    EXPECT_GT(status.unfolded_bytes, 0);
+    EXPECT_EQ(status.has_degraded_entries, is_takeover);
+  }
+}
+
 TEST(DiskHandoverTest, FormerOwnerTakesBackADiskThatNobodyAcquiresAndFreesItsLog) {
   HandoverCluster cluster;
   ASSERT_OK(cluster.write_text(cluster.client, text));
