@@ -45,6 +45,9 @@ def test_commands_of_the_recovery_page_recover_an_encrypted_disk(tmp_path):
         cluster.start()
         for name in ("web-1-data", "web-1"):
             cluster.create_disk(name, DISK_SIZE)
+            # A harmless burst, before which the disk is empty.
+            with cluster.open_nbd(cluster.directory, name) as disk:
+                disk.pwrite(os.urandom(112 * 1024), 0)
             write_disk(name, contents)
         time.sleep(WRITE_BACK_SECONDS + 1)
         encrypted = os.urandom(DISK_SIZE)
