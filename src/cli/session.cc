@@ -2,10 +2,35 @@
 
 #include "cli/credentials.h"
 #include "cli/output.h"
+#include "cli/revoked_nodes.h"
 #include "node/credential_expiry.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve::cli {
+namespace {
+
+// A node closes such a connection after the handshake, which would look like an outage.
+Status check_role_is_not_monitor(const rpc::TlsContext& tls) {
+  const Result<rpc::PeerIdentity> identity = tls.get_own_identity();
+  if (!identity.ok() || identity->role != rpc::PeerRole::monitor) return {};
+  return make_error(
+      StatusCode::kPermissionDenied,
+      "the credential '{}' has the role monitor, which may only read /metrics and "
+      "/health; commands need an administrator's credential, and a gateway a client's",
+      identity->name);
+}
+
+Task<Status> run_function(Session& session, const SessionFunction& function,
+                          node::Path state_directory) {
+  std::optional<RevokedNodeMonitor> monitor;
+  if (session.tls != nullptr) {
+    monitor.emplace(session.runtime, session.config, *session.tls, std::move(state_directory));
+    co_await monitor->wait_for_first_check();
+  }
+  co_return co_await function(session);
+}
+
+}  // namespace
 
 node::Path GlobalOptions::get_cluster_path() const {
   if (!cluster_path.empty()) return cluster_path;
@@ -14,10 +39,11 @@ node::Path GlobalOptions::get_cluster_path() const {
                                                                   : "varve-cluster";
 }
 
-Status run_session(const node::ClusterConfig& config, bool is_json,
-                   const SessionFunction& function) {
+Status run_session(const node::ClusterConfig& config, bool is_json, const SessionFunction& function,
+                   const node::Path& state_directory) {
   VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<rpc::TlsContext> tls,
                          node::load_tls_context(config));
+  if (tls != nullptr) VARVE_RETURN_IF_ERROR(check_role_is_not_monitor(*tls));
   VARVE_ASSIGN_OR_RETURN(const WallTime expiry_time, node::export_credential_expiry(config));
   const std::string holder = fmt::format("'{}'", config.directory.string());
   if (const auto warning = format_expiry_warning(holder, expiry_time)) {
@@ -31,13 +57,15 @@ Status run_session(const node::ClusterConfig& config, bool is_json,
       {.cluster_id = config.cluster_id,
        .control_addresses = config.list_server_addresses(node::Service::control)});
   Session session{*runtime, config, tls.get(), admin, is_json};
-  return runtime->run(function(session));
+  return runtime->run(run_function(session, function,
+                                   state_directory.empty() ? config.directory : state_directory));
 }
 
-Status run_session(const GlobalOptions& options, const SessionFunction& function) {
+Status run_session(const GlobalOptions& options, const SessionFunction& function,
+                   const node::Path& state_directory) {
   VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
                          node::load_cluster_config(options.get_cluster_path()));
-  return run_session(config, options.is_json, function);
+  return run_session(config, options.is_json, function, state_directory);
 }
 
 }  // namespace varve::cli

@@ -7,6 +7,9 @@
 
 namespace varve::cli {
 
+// In a gateway's state directory: the NBD addresses of the servers, one per line.
+inline constexpr const char* known_servers_file_name = "known-servers";
+
 struct GlobalOptions {
   std::string cluster_path;
   bool is_json = false;
@@ -26,9 +29,11 @@ struct Session {
 
 using SessionFunction = std::function<Task<Status>(Session&)>;
 
-// Runs function on a new event loop until it ends. Nothing connects before the first request.
-Status run_session(const node::ClusterConfig& config, bool is_json,
-                   const SessionFunction& function);
-Status run_session(const GlobalOptions& options, const SessionFunction& function);
+// Runs function on a new event loop until it ends. With TLS, it first asks the cluster for the
+// revoked nodes, and keeps them in state_directory, by default that of the configuration.
+Status run_session(const node::ClusterConfig& config, bool is_json, const SessionFunction& function,
+                   const node::Path& state_directory = {});
+Status run_session(const GlobalOptions& options, const SessionFunction& function,
+                   const node::Path& state_directory = {});
 
 }  // namespace varve::cli

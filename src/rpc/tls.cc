@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 
+#include "rpc/revocation_extension.h"
 #include "rpc/revocation_list.h"
 #include "rpc/tls_socket.h"
 #include "rpc/vector_aes_provider.h"
@@ -85,12 +86,14 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
   tls->context_.reset(context, SSL_CTX_free);
   // NBD requires TLS 1.2 of every server. Two Varve processes agree on 1.3.
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
-  SSL_CTX_set_cipher_list(context, "ECDHE+AESGCM+AES256:ECDHE+CHACHA20");
+  // TLS 1.2 cannot replace a key here, which only ChaCha20 never needs.
+  SSL_CTX_set_cipher_list(context, "ECDHE+CHACHA20:ECDHE+AESGCM+AES256");
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer, tls->revocations_.get());
+  add_revocation_extension(context, *tls->revocations_);
   disable_session_resumption(context);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate_path.c_str()) != 1) {
     return make_load_error("CA certificate", files.ca_certificate_path);
@@ -104,6 +107,10 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
   return tls;
 }
 
+Result<PeerIdentity> TlsContext::get_own_identity() const {
+  return identify_peer(SSL_CTX_get0_certificate(context_.get()), {});
+}
+
 Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) const {
   VARVE_CO_ASSIGN_OR_RETURN(SecuredSocket secured,
                             co_await secure_socket(context_.get(), TlsSocket::Side::client,
@@ -112,6 +119,10 @@ Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) 
     co_return make_error(StatusCode::kUnauthenticated, "server name={} has role={}, expected node",
                          secured.peer.name, get_role_name(secured.peer.role));
   }
+  auto& session = static_cast<TlsSocket&>(*secured.socket);
+  if (revocations_->learns_from_reports())
+    revocations_->add_report(secured.peer.name, session.take_revocation_report());
+  session.fail_once_revoked(revocations_, secured.peer.name);
   co_return secured;
 }
 

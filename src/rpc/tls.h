@@ -49,13 +49,16 @@ class TlsContext {
   static Result<std::unique_ptr<TlsContext>> load(const TlsFiles& files,
                                                   std::vector<std::string> revoked_names = {});
 
+  Result<PeerIdentity> get_own_identity() const;
+
   // The caller bounds the duration of both handshakes.
   // Requires that the server's certificate has PeerRole::node.
   Task<Result<SecuredSocket>> connect(std::unique_ptr<Socket> socket) const;
   Task<Result<SecuredSocket>> accept(std::unique_ptr<Socket> socket) const;
-  // A name that is added applies to later handshakes.
+  // A name that is added applies to later handshakes, and to the open results of connect.
   RevocationList& get_revocations() const { return *revocations_; }
-  // A TLS 1.3 session updates its sending key after this many records.
+  // A TLS 1.3 session updates its sending key after this many records. A TLS 1.2 session with
+  // AES-GCM ends once it has sent the bytes of this many full records.
   void set_records_per_key(uint64_t record_count) { records_per_key_ = record_count; }
 
  private:

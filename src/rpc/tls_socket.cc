@@ -1,5 +1,7 @@
 #include "rpc/tls_socket.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
 #include "runtime/runtime.h"
@@ -50,6 +52,7 @@ TlsSocket::TlsSocket(SSL_CTX* context, Side side, std::unique_ptr<Socket> transp
   VARVE_CHECK(session_ != nullptr && bio != nullptr, "{}", take_openssl_error());
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
+  SSL_set_app_data(session_.get(), &revocation_report_);
   SSL_set_bio(session_.get(), bio, bio);
   (side == Side::client ? SSL_set_connect_state : SSL_set_accept_state)(session_.get());
 }
@@ -142,10 +145,12 @@ Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
     }
     co_return make_error(StatusCode::kUnavailable, "TLS receive failed: {}", take_openssl_error());
   }
+  VARVE_CO_RETURN_IF_ERROR(check_peer_is_not_revoked());
   co_return total_size;
 }
 
 Task<Status> TlsSocket::send(BufferChain chain) {
+  VARVE_CO_RETURN_IF_ERROR(check_peer_is_not_revoked());
   const MutableByteSpan record =
       send_buffers.record.get_span().first(std::min(get_total_size(chain), max_record_size));
   size_t record_count = 0;
@@ -177,10 +182,42 @@ Task<> TlsSocket::shutdown_output() {
   co_await transport_->shutdown_output();
 }
 
+Status TlsSocket::check_peer_is_not_revoked() {
+  const size_t name_count = revocations_ == nullptr ? 0 : revocations_->get_name_count();
+  if (name_count == checked_name_count_) return {};
+  if (revocations_->contains(peer_name_)) {
+    return make_error(StatusCode::kUnavailable, "the credential of server name={} is revoked",
+                      peer_name_);
+  }
+  checked_name_count_ = name_count;
+  return {};
+}
+
+// The limit of AES-GCM follows from the bytes under one key. TLS 1.2 could replace its key only by
+// renegotiation, which is disabled.
+Status TlsSocket::limit_key_usage(size_t record_size) {
+  if (get_version() == TLS1_3_VERSION) {
+    if (++sent_record_count_ % records_per_key_ == 0)
+      SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+    return {};
+  }
+  sent_byte_count_ += record_size;
+  if (sent_byte_count_ / max_record_size < records_per_key_ ||
+      SSL_CIPHER_get_cipher_nid(SSL_get_current_cipher(session_.get())) == NID_chacha20_poly1305) {
+    return {};
+  }
+  spdlog::warn(
+      "closing a TLS 1.2 connection at the limit of its AES-GCM key; use TLS 1.3 or ChaCha20 "
+      "peer={} sent_bytes={}",
+      get_peer_address(), sent_byte_count_);
+  transport_->shutdown();
+  return absl::UnavailableError("the AES-GCM key of this TLS 1.2 session has reached its limit");
+}
+
 Status TlsSocket::encrypt_record(ByteSpan plaintext) {
-  if (++sent_record_count_ % records_per_key_ == 0 &&
-      SSL_version(session_.get()) == TLS1_3_VERSION) {
-    SSL_key_update(session_.get(), SSL_KEY_UPDATE_NOT_REQUESTED);
+  if (Status status = limit_key_usage(plaintext.size()); !status.ok()) {
+    send_buffers.ciphertext_size = 0;
+    return status;
   }
   size_t size = 0;
   is_encrypting_ = true;

@@ -3,6 +3,7 @@
 #include <openssl/ssl.h>
 
 #include "rpc/openssl.h"
+#include "rpc/revocation_list.h"
 #include "runtime/nonblocking_sender.h"
 #include "runtime/socket_reader.h"
 
@@ -25,6 +26,13 @@ class TlsSocket final : public Socket {
   // Precondition: the handshake has succeeded.
   WallTime get_peer_expiry_time() const;
   int get_version() const { return SSL_version(session_.get()); }
+  // What the server has sent in rpc/revocation_extension.h.
+  std::string take_revocation_report() { return std::exchange(revocation_report_, {}); }
+  // Makes sends and receives fail once revocations has peer_name.
+  void fail_once_revoked(std::shared_ptr<const RevocationList> revocations, std::string peer_name) {
+    revocations_ = std::move(revocations);
+    peer_name_ = std::move(peer_name);
+  }
 
   Task<Result<size_t>> receive(Buffer destination) override;
   void allow_deferred_input() override { transport_->allow_deferred_input(); }
@@ -42,6 +50,8 @@ class TlsSocket final : public Socket {
   static int write_ciphertext(BIO* bio, const char* data, int size);
 
   bool has_too_many_alerts() const;
+  Status check_peer_is_not_revoked();
+  Status limit_key_usage(size_t record_size);
   Status encrypt_record(ByteSpan plaintext);
   // Empties the thread's buffer into the transport, or else into unsent_ciphertext_.
   void flush_staged_ciphertext();
@@ -49,7 +59,12 @@ class TlsSocket final : public Socket {
 
   uint64_t records_per_key_;
   uint64_t sent_record_count_ = 0;
-  bool has_input_ended_ = false;  // By close_notify or an error.
+  uint64_t sent_byte_count_ = 0;
+  std::string revocation_report_;
+  std::shared_ptr<const RevocationList> revocations_;
+  std::string peer_name_;
+  size_t checked_name_count_ = 0;  // That many names of revocations_ differ from peer_name_.
+  bool has_input_ended_ = false;   // By close_notify or an error.
   bool is_encrypting_ = false;
   std::unique_ptr<Socket> transport_;
   NonblockingSender* nonblocking_sender_ = dynamic_cast<NonblockingSender*>(transport_.get());

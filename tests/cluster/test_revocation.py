@@ -4,7 +4,9 @@ import contextlib
 import re
 import shutil
 import signal
+import socketserver
 import ssl
+import threading
 import tomllib
 import urllib.request
 from pathlib import Path
@@ -17,6 +19,7 @@ from local_cluster import MEBIBYTE, run_program, wait_until
 from secured_cluster import NODE_COUNT, SecuredCluster
 
 NUMBERS = range(1, NODE_COUNT + 1)
+CONTROL_PORT_OFFSET = 1
 METRICS_PORT_OFFSET = 5
 
 
@@ -150,23 +153,73 @@ def test_other_direct_client_writes_after_a_fenced_reader_is_revoked(cluster):
         assert disk.pread(512, 0) == b"n" * 512
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only nodes read the revoked names of other nodes")
+@contextlib.contextmanager
+def impersonate_node(cluster, node_id):
+    """Listens on the stopped node's control port with its credential, and reports no revocation.
+
+    Yields a list, to which each handshake adds "accepted" or the client's alert.
+    """
+    credentials = cluster.directory / f"nodes/{node_id}/credentials"
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(credentials / "client-cert.pem", credentials / "client-key.pem")
+    outcomes = []
+
+    class ControlHandler(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError):
+                try:
+                    context.wrap_socket(self.request, server_side=True).close()
+                    outcomes.append("accepted")
+                except ssl.SSLError as error:
+                    outcomes.append(error.reason)
+
+    class Server(socketserver.ThreadingTCPServer):
+        allow_reuse_address = daemon_threads = True
+
+    host, port = cluster.get_node_address(node_id, CONTROL_PORT_OFFSET).split(":")
+    with Server((host, int(port)), ControlHandler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield outcomes
+        finally:
+            server.shutdown()
+
+
 def test_command_refuses_a_node_that_another_node_has_revoked(cluster):
     config_path = cluster.directory / "nodes/1/cluster.toml"
     processes = start_processes(cluster)
-    processes[cluster.start_node, 1].kill()
-    processes[cluster.start_node, 1].wait()
+    gateway_bundle = cluster.issue_client("hypervisor")
+
+    def kill_node(node_id):
+        processes[cluster.start_node, node_id].kill()
+        processes[cluster.start_node, node_id].wait()
+
+    kill_node(1)
+    kill_node(5)
     config_path.write_text('revoked_credentials = ["node-5"]\n' + config_path.read_text())
     processes[cluster.start_node, 1] = cluster.spawn("node-1", "node", "run", "--cluster",
                                                      cluster.copy_bundle("nodes", 1))
-    metrics_address = cluster.get_node_address(2, METRICS_PORT_OFFSET)
-    revoked_credentials = cluster.directory / "nodes/5/credentials"
-    wait_until(lambda: not fetch_page(metrics_address, "/metrics", revoked_credentials),
-               "node 2 refused node 5")
+
+    def has_learned(directory):
+        path = directory / "revoked-nodes"
+        return path.exists() and path.read_text() == "node-5\n"
+
+    def run_command_and_check():
+        cluster.run("disk", "list", check=False)
+        return has_learned(cluster.directory)
+
+    wait_until(run_command_and_check, "a command had learned of the revocation")
+    state_directory = cluster.scratch_directory / "gateway-state"
+    state_directory.mkdir()
+    cluster.start_gateway("--cluster", gateway_bundle, "--state-dir", state_directory)
+    wait_until(lambda: has_learned(state_directory), "the gateway had learned of the revocation")
+
     for node_id in range(1, 5):
-        processes[cluster.start_node, node_id].kill()
-    assert all(cluster.run("disk", "list", check=False).returncode != 0 for _ in range(3))
+        kill_node(node_id)
+    with impersonate_node(cluster, 5) as outcomes:
+        assert cluster.run("disk", "list", check=False).returncode == 1
+        wait_until(lambda: outcomes, "the command had connected")
+        assert set(outcomes) == {"SSLV3_ALERT_CERTIFICATE_REVOKED"}
 
 
 def test_replacing_the_etcd_authority_ends_the_access_of_a_revoked_node(cluster):

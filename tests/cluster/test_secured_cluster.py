@@ -252,10 +252,19 @@ def test_nbd_speaks_each_tls_version_and_ends_with_close_notify(cluster, version
     with (NbdClient(cluster.get_node_address(1), version.name, context) as direct,
           NbdClient(cluster.get_node_address(2), version.name, context) as relayed):
         for client in (direct, relayed):
+            # Only this cipher of TLS 1.2 needs no new key.
+            assert version == ssl.TLSVersion.TLSv1_3 or "CHACHA20" in client.socket.cipher()[0]
             client.write(0, b"data")
             assert client.read(0, 4) == b"data"
             client.send_request(DISCONNECT, 0, 0)
             assert client.socket.recv(1) == b""  # Without close_notify, this raises SSLError.
+
+
+def test_status_names_the_role_of_a_monitor_credential(cluster):
+    bundle = cluster.run_json("client", "issue", "grafana", "--monitor")["directory"]
+    result = cluster.run("cluster", "status", "--cluster", bundle, check=False)
+    assert (result.returncode, result.stdout) == (1, "")
+    assert "'grafana' has the role monitor" in result.stderr
 
 
 @pytest.mark.parametrize("name, flag, reads_metrics", [

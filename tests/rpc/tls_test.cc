@@ -2,8 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include "rpc/revocation_list.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
+#include "rpc/tls_socket.h"
+#include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "support/uring_test.h"
 
@@ -95,6 +98,77 @@ Task<Status> forward_bytes(Socket& source, Socket& destination, size_t& forwarde
 }
 
 Task<> ignore_status(Task<Status> task) { (co_await std::move(task)).IgnoreError(); }
+
+TEST_F(TlsTest, ClientRefusesANodeOnceTwoOthersHaveReportedIt) {
+  const auto create_node = [&](const std::string& name, std::vector<std::string> revoked_names) {
+    return TlsContext::load(issue_credential(authority_, {PeerRole::node, name}),
+                            std::move(revoked_names))
+        .value();
+  };
+  const auto first_tls = create_node("node-1", {"node-5", "leaked"});
+  const auto second_tls = create_node("node-2", {"node-5", "leaked"});
+  const auto revoked_tls = create_node("node-5", {"node-1", "node-2"});
+  const auto client_tls = create_context({PeerRole::client, "hypervisor"});
+  std::vector<std::string> learned_names;
+  client_tls->get_revocations().learn_from_reports(
+      [&](const auto& names) { learned_names = names; });
+
+  RpcServer revoked_server(*runtime_, revoked_tls.get());
+  ASSERT_OK(revoked_server.listen("127.0.0.1:0"));
+  RpcClient client(*runtime_, client_tls.get());
+  const auto ping_over_open_connection = [&] {
+    return run(client.call(revoked_server.get_address(), ping_method, {}, 1min)).status();
+  };
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_OK(call(client_tls.get(), first_tls.get(), ping_method));
+    ASSERT_OK(call(client_tls.get(), revoked_tls.get(), ping_method));
+    ASSERT_OK(ping_over_open_connection());
+  }
+  EXPECT_THAT(learned_names, testing::IsEmpty());
+
+  ASSERT_OK(call(client_tls.get(), second_tls.get(), ping_method));
+  EXPECT_THAT(learned_names, testing::ElementsAre("node-5"));
+  EXPECT_FALSE(ping_over_open_connection().ok());
+  EXPECT_FALSE(call(client_tls.get(), revoked_tls.get(), ping_method).ok());
+  EXPECT_OK(call(client_tls.get(), first_tls.get(), ping_method));
+
+  // A node takes revocations only from etcd.
+  for (const auto* tls : {first_tls.get(), second_tls.get()})
+    ASSERT_OK(call(node_tls_.get(), tls, ping_method));
+  EXPECT_FALSE(node_tls_->get_revocations().contains("node-5"));
+}
+
+TEST_F(TlsTest, HandshakeSucceedsWithMoreRevokedNodesThanAReportHolds) {
+  for (int id = 2; id < 10'000; ++id)
+    node_tls_->get_revocations().add_names(std::vector{fmt::format("node-{}", id)});
+  const auto client_tls = create_context({PeerRole::client, "hypervisor"});
+  client_tls->get_revocations().learn_from_reports([](const auto& /*names*/) {});
+  EXPECT_OK(call(client_tls.get(), node_tls_.get(), ping_method));
+}
+
+TEST_F(TlsTest, OnlyAesGcmEndsATls12SessionAtTheLimitOfItsKey) {
+  node_tls_->set_records_per_key(2);
+  const TlsFiles files = issue_credential(authority_, {PeerRole::client, "hypervisor"});
+  for (const auto& [ciphers, is_limited] :
+       {std::pair{"AESGCM", true}, {"AESGCM:CHACHA20", false}}) {
+    const OpenSslPointer<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
+    SSL_CTX_set_max_proto_version(context.get(), TLS1_2_VERSION);
+    SSL_CTX_set_cipher_list(context.get(), ciphers);
+    SSL_CTX_use_certificate_chain_file(context.get(), files.certificate_path.c_str());
+    SSL_CTX_use_PrivateKey_file(context.get(), files.private_key_path.c_str(), SSL_FILETYPE_PEM);
+    SocketPair pair = create_socket_pair();
+    TlsSocket client(context.get(), TlsSocket::Side::client, std::move(pair.client), UINT64_MAX);
+    std::optional<Result<SecuredSocket>> server;
+    Condition has_accepted;
+    TaskGroup tasks;
+    tasks.spawn(store_result(node_tls_->accept(std::move(pair.server)), server, has_accepted));
+    ASSERT_OK(run(client.perform_handshake()));
+    run(tasks.wait_until_empty());
+    Socket& socket = *server->value().socket;
+    EXPECT_OK(run(socket.send({Buffer::allocate_zeroed(20'000)})));
+    EXPECT_EQ(run(socket.send({Buffer::allocate_zeroed(20'000)})).ok(), !is_limited) << ciphers;
+  }
+}
 
 TEST_F(TlsTest, UpdatesItsKeyPeriodically) {
   constexpr size_t data_record_size = 23;

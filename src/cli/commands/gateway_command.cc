@@ -5,6 +5,7 @@
 #include <csignal>
 #include <future>
 
+#include "base/background_log.h"
 #include "cli/command.h"
 #include "cli/output.h"
 #include "gateway/gateway.h"
@@ -97,8 +98,8 @@ Result<gateway::GatewayOptions> make_gateway_options(const Session& session,
       .cluster_id = session.config.cluster_id,
       .seed_addresses = session.config.list_server_addresses(node::Service::nbd),
       .tls = session.tls};
-  use_server_list_file(get_state_directory(session, arguments) / "known-servers", session.runtime,
-                       options);
+  use_server_list_file(get_state_directory(session, arguments) / known_servers_file_name,
+                       session.runtime, options);
   if (!arguments.preferred_node_id) return options;
   const node::NodeConfig* node = session.config.find_node(NodeId{*arguments.preferred_node_id});
   if (node == nullptr || !node->has_role("server")) {
@@ -148,9 +149,12 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
 Status run_gateway_thread(const GlobalOptions& options, const GatewayArguments& arguments) {
   std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit.
   node::install_crash_handler();
+  start_background_log();
   node::reserve_huge_page_heap();
   const auto run_loop = [&] {
-    return run_session(options, [&](Session& session) { return run_gateway(session, arguments); });
+    return run_session(
+        options, [&](Session& session) { return run_gateway(session, arguments); },
+        arguments.state_directory);
   };
   return std::async(std::launch::async, run_loop).get();
 }
