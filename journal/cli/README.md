@@ -38,6 +38,8 @@ Generated by `scripts/index-journal`.
 | [`image import` published wrong bytes for eight kinds of input](bugs/import-wrong-bytes.md) | 2027-01-09 | fixed |
 | [An import published the text of a zip's symbolic link](bugs/import-zip-symbolic-link.md) | 2027-01-09 | fixed |
 | [An export of a disk with a low bandwidth limit never completed](bugs/limited-export-times-out.md) | 2027-01-09 | fixed |
+| [`cluster status` with a monitor credential reported an outage](bugs/monitor-credential-reports-outage.md) | 2027-01-10 | fixed |
+| [The recovery page chose the state before a harmless burst](bugs/recovery-page-takes-harmless-burst.md) | 2027-01-10 | fixed |
 | [`disk timeline` failed for an ambiguous time that nobody had given](bugs/timeline-fails-near-ambiguous-time.md) | 2027-01-09 | fixed |
 | [The timeline listed sectors of prose as a burst](bugs/timeline-lists-text-sectors.md) | 2027-01-09 | fixed |
 | [`disk timeline` missed a burst beside compressible writes](bugs/timeline-misses-mixed-burst.md) | 2027-01-09 | fixed |

@@ -27,6 +27,7 @@ Generated by `scripts/index-journal`.
 | [A drain was complete before etcd knew](bugs/drain-ends-before-publication.md) | 2027-01-09 | fixed |
 | [`node drain --wait` outlived a cancellation, and could end before a repair](bugs/drain-wait.md) | 2027-01-09 | fixed |
 | [SIGTERM did not end `restore-many` during an outage of etcd](bugs/interrupted-restore-many-waits-for-etcd.md) | 2027-01-09 | fixed |
+| [A move by the balancer made the health `degraded`](bugs/move-degrades-health.md) | 2027-01-10 | fixed |
 | [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
 | [`node remove` accepted a node seconds after its left-out device had returned](bugs/removal-after-device-returns.md) | 2027-01-09 | fixed |
 | [One removal and two empty nodes left the health `ok`](bugs/removal-and-two-empty-nodes-hide-loss.md) | 2027-01-09 | fixed |

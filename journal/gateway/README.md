@@ -25,7 +25,6 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [The server's own close of a fenced direct reader blocked new direct writers](bugs/closed-fenced-reader-blocks-writers.md) | 2027-01-09 | open |
 | [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | open |
-| [A pipe as the log ends or stalls the gateway (open for the stall)](bugs/gateway-log-pipe.md) | 2027-01-09 | open |
 | [Frequent gateway restarts starve a slow request](bugs/gateway-restarts-starve-request.md) | 2027-01-09 | open |
 | [More than 256 disconnects from a shared disk later fenced its running VM](bugs/many-disconnects-leave-writers.md) | 2027-01-09 | open |
 | [Thousands of simultaneous resumptions made no progress](bugs/mass-resumption-never-ends.md) | 2027-01-09 | open |
@@ -55,6 +54,7 @@ Generated by `scripts/index-journal`.
 | [Another client's resumption made a VM's writes vanish](bugs/foreign-resumption-drops-writes.md) | 2027-01-09 | fixed |
 | [A full state directory failed a writer after two crashes](bugs/full-state-directory-fails-writer.md) | 2027-01-09 | fixed |
 | [Going back to an older gateway hung its clients](bugs/gateway-downgrade-hangs.md) | 2027-01-09 | fixed |
+| [A pipe as the log ends or stalls the gateway (open for the stall)](bugs/gateway-log-pipe.md) | 2027-01-09 | fixed |
 | [A plaintext gateway served the disks of another cluster](bugs/gateway-serves-other-cluster.md) | 2027-01-09 | fixed |
 | [A gateway took the clients of another that had the same path in another mount namespace](bugs/gateways-share-keeper.md) | 2027-01-09 | fixed |
 | [A gateway's restart during a detachment left the disk needing `--force`](bugs/interrupted-detachment-needs-force.md) | 2027-01-09 | fixed |

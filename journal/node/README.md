@@ -17,6 +17,7 @@ Generated by `scripts/index-journal`.
 | [`fallback_probe` kept a node from leaving out a corrupt device](bugs/fallback-probe-keeps-corrupt-device.md) | 2027-01-09 | fixed |
 | [The failure of a node's first device stopped its whole store](bugs/first-device-stops-store.md) | 2027-01-09 | fixed |
 | [A restart after the device had filled reported a loss](bugs/full-device-loses-pack-list.md) | 2027-01-09 | fixed |
+| [Two messages about devices named the wrong cause or remedy](bugs/misleading-device-messages.md) | 2027-01-10 | fixed |
 | [In a DNS outage, one dead node stopped all writes](bugs/name-lookups-stall-devices.md) | 2027-01-09 | fixed |
 | [A node without file descriptors blocked its clients' writes](bugs/node-without-descriptors.md) | 2027-01-09 | fixed |
 | [A node started on old data below the mount point of its missing device](bugs/old-data-below-mount-point.md) | 2027-01-09 | fixed |

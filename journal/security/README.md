@@ -14,11 +14,11 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A command or gateway trusts a node that only other nodes have revoked](bugs/clients-trust-revoked-node.md) | 2027-01-09 | open |
 | [Replacing a credential silently skipped a deleted image](bugs/replacement-credential-skips-deleted-images.md) | 2027-01-09 | open |
 | [An added node accepted revoked credentials](bugs/added-node-accepts-revoked-credential.md) | 2027-01-09 | fixed |
 | [An added node revoked the name of an etcd member](bugs/added-node-revokes-etcd-member.md) | 2027-01-09 | fixed |
 | [A caller chose the audit time](bugs/audit-time.md) | 2027-01-09 | fixed |
+| [A command or gateway trusts a node that only other nodes have revoked](bugs/clients-trust-revoked-node.md) | 2027-01-09 | fixed |
 | [An expired gateway credential failed a returning reader for good](bugs/expired-credential-fails-reader.md) | 2027-01-09 | fixed |
 | [A client's bytes made every later gateway abort](bugs/forged-replay-mark.md) | 2027-01-09 | fixed |
 | [A gateway on its host's name listened on every interface, and its upgrade hung its clients](bugs/gateway-listens-on-wildcard.md) | 2027-01-09 | fixed |
@@ -36,5 +36,6 @@ Generated by `scripts/index-journal`.
 | [A revoked node kept its access to etcd](bugs/revoked-node-keeps-etcd-access.md) | 2027-01-09 | fixed |
 | [A revocation left an open past state pinned](bugs/revoked-past-state-stays-pinned.md) | 2027-01-09 | fixed |
 | [A scrub took a cached block for a stored one](bugs/scrub-trusts-cache.md) | 2027-01-09 | fixed |
+| [A TLS 1.2 connection never replaced its key](bugs/tls-1-2-key-limit.md) | 2027-01-10 | fixed |
 | [TLS 1.2 alerts took memory without bound, and RPC accepted TLS 1.2](bugs/tls-alert-queue.md) | 2027-01-09 | fixed |
 | [Over TLS, replies before a disconnect were lost](bugs/tls-disconnect-drops-replies.md) | 2027-01-09 | fixed |

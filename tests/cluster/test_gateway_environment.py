@@ -6,8 +6,6 @@ import subprocess
 import sys
 import time
 
-import pytest
-
 import network_namespace
 from local_cluster import BINARY, MEBIBYTE, has_keeper_accepted, is_listening, wait_until
 from nbd_client import NbdClient
