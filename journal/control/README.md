@@ -15,9 +15,6 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | open |
-| [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | open |
-| [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | open |
-| [A loss that was long repaired made two dead nodes need `--force`](bugs/removal-counts-repaired-loss.md) | 2027-01-09 | open |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
 | [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |
 | [A command waited for ever on a node that had lost etcd](bugs/command-waits-on-node-without-etcd.md) | 2027-01-09 | fixed |
@@ -28,10 +25,13 @@ Generated by `scripts/index-journal`.
 | [`node drain --wait` outlived a cancellation, and could end before a repair](bugs/drain-wait.md) | 2027-01-09 | fixed |
 | [SIGTERM did not end `restore-many` during an outage of etcd](bugs/interrupted-restore-many-waits-for-etcd.md) | 2027-01-09 | fixed |
 | [A move by the balancer made the health `degraded`](bugs/move-degrades-health.md) | 2027-01-10 | fixed |
+| [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | fixed |
 | [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
 | [`node remove` accepted a node seconds after its left-out device had returned](bugs/removal-after-device-returns.md) | 2027-01-09 | fixed |
+| [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | fixed |
 | [One removal and two empty nodes left the health `ok`](bugs/removal-and-two-empty-nodes-hide-loss.md) | 2027-01-09 | fixed |
 | [`node remove` accepted the running node with the last copy of every block](bugs/removal-below-three-members.md) | 2027-01-09 | fixed |
+| [A loss that was long repaired made two dead nodes need `--force`](bugs/removal-counts-repaired-loss.md) | 2027-01-09 | fixed |
 | [`node remove` deleted last copies while two nodes were refilled](bugs/removal-during-refill.md) | 2027-01-09 | fixed |
 | [`node remove` accepted running nodes whose left-out devices held last copies](bugs/removal-ignores-excluded-device.md) | 2027-01-09 | fixed |
 | [`node remove` gave up a stopped node while two members restored their fragments](bugs/removal-ignores-fragment-refill.md) | 2027-01-09 | fixed |

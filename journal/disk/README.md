@@ -30,7 +30,6 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | open |
-| [Emptied stripe groups made the loss of one rack unavailable](bugs/emptied-group-counts-as-unreadable.md) | 2027-01-09 | open |
 | [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | open |
 | [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | open |
 | [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | open |
@@ -48,6 +47,7 @@ Generated by `scripts/index-journal`.
 | [A forced deletion did not fence](bugs/deletion-does-not-fence.md) | 2027-01-09 | fixed |
 | [Deleting a disk failed while the store became full](bugs/deletion-fails-as-store-fills.md) | 2027-01-09 | fixed |
 | [`disk info` reported `not_found` for an intact disk](bugs/disk-info-reports-not-found.md) | 2027-01-09 | fixed |
+| [Emptied stripe groups made the loss of one rack unavailable](bugs/emptied-group-counts-as-unreadable.md) | 2027-01-09 | fixed |
 | [The health was `degraded` while a disk could not be folded](bugs/failing-fold-only-degraded.md) | 2027-01-09 | fixed |
 | [A gateway asked only its first successor](bugs/first-successor.md) | 2027-01-09 | fixed |
 | [A fold over a very slow link never completed](bugs/fold-fails-on-slow-link.md) | 2027-01-09 | fixed |

@@ -23,3 +23,4 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - A stripe that has lost every fragment is found only by a sample or a scrub.
 - `bench/production --erasure-coding --scenarios mixed` once had a write p99 of 9.6 s, on overloaded cores where af1c1a6 made no progress at all. It has not been repeated on a quiet machine.
 - The stalls of [the coded log](../log/decisions/coded-log.md) have been checked only in the simulator.
+- The [redundancy ledger](decisions/redundancy-ledger.md#where-it-is-conservative) overcounts in four cases. No test shows that a fragment put must fail when a new table overtakes it.

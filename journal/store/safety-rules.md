@@ -59,5 +59,10 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `stripe.former_holder_merges_marks` | `store_cluster`: `DuplicateSurvivesRollbacksDuringAStalledHandoff` | [space under faults](measurements/space-under-faults.md) |
 | | `stripe.drop_follows_handoff` | `store_cluster`: `FormerHolderKeepsFragmentThatItsSuccessorRefuses` | [stripes](decisions/stripes.md) |
 | | `stripe.drop_needs_complete_stripe` | `store_cluster`: `FormerHolderKeepsFragmentWhileTheStripeIsIncomplete` | [stripes](decisions/stripes.md) |
+| The ledger names every node on which an object may depend. | `ledger.awaited_node_keeps_its_debt` | `store`: `LostNodeHoldsLastCopiesAfterALaterLoss` | [redundancy-ledger](decisions/redundancy-ledger.md) |
+| | `ledger.change_reopens_stranded_debts` | `store`: `ThirdOwnerThatReturnsEmptyIsALoss` | [redundancy-ledger](decisions/redundancy-ledger.md) |
+| | `ledger.former_member_is_a_debt` | `store`: `ThirdFormerMemberIsNeededAfterTheRemovalOfTwo` | [redundancy-ledger](decisions/redundancy-ledger.md) |
+| | `ledger.racing_loss_is_counted` | `store`: `LossThatIsPublishedDuringAnUpdateOfTheTableCounts` | [redundancy-ledger](decisions/redundancy-ledger.md) |
+| A stripe that looks unfinished is kept while the ledger allows that it was lost. | `stripe.collector_reads_ledger` | `store_cluster`: `FirstFragmentThatReturnsAfterTheLossOfAllIsKept` | [redundancy-ledger](decisions/redundancy-ledger.md) |
 | An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |
 | An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |

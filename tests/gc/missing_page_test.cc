@@ -90,9 +90,13 @@ TEST(ThreeRollbacksTest, ReportedLossesStayUncheckedUntilACycleNamesTheDisk) {
   cluster.start_controller();
   cluster.run_for(15s);
   EXPECT_EQ(cluster.read_record().damage().disks_size(), 1);
+  // The suspicion lasts as long as the damage.
+  EXPECT_THAT(cluster.read_status().ledger.partitions, testing::Not(testing::IsEmpty()));
   ASSERT_OK(cluster.call(cluster.delete_disk(0)));
   ASSERT_OK(cluster.call(cluster.request(RequestKind::collection)));
   EXPECT_EQ(count_unchecked_partitions(), 0);
+  cluster.run_for(1s);
+  EXPECT_THAT(cluster.read_status().ledger.partitions, testing::IsEmpty());
 }
 
 TEST(ThreeRollbacksTest, CycleThatBeganBeforeTheThirdLossDoesNotCheckIt) {
@@ -306,6 +310,14 @@ TEST(ThreeRollbacksTest, StatusShowsThreeLossesOfAStripeGroupBeforeACycle) {
   ASSERT_FALSE(cluster.read_and_compare(blocks).ok());
   EXPECT_THAT(cluster.read_status().ledger.partitions, testing::IsEmpty());
   EXPECT_TRUE(find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).any());
+
+  // No disk refers to the blocks, so the suspicion ends once the remains are collected.
+  cluster.start_controller();
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_OK(cluster.call(cluster.request(RequestKind::collection)));
+    cluster.run_for(70s);
+  }
+  EXPECT_THAT(cluster.read_status().ledger.groups, testing::IsEmpty());
 }
 
 // Nobody holds evidence of the puts that followed the published write marks.

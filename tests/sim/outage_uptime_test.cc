@@ -61,6 +61,23 @@ TEST(OutageUptimeTest, UptimeStaysStoppedOnceTheNodesAreLost) {
   EXPECT_LT(measure_uptime_without_nodes(7, 3, lost_after + 1min), 30s);
 }
 
+TEST(OutageUptimeTest, UptimeStaysStoppedUntilTheLastOfThreeLostNodesIsRemoved) {
+  NodeCluster cluster(1, 8);
+  cluster.run_for(5s);
+  for (const size_t index : {5, 6, 7}) cluster.get_host(index).kill();
+  for (const uint32_t id : {6, 7, 8}) {
+    cluster.run_for(30s);
+    const Duration initial_uptime = read_uptime(cluster);
+    admin::Change change;
+    change.set_remove_node(id);
+    EXPECT_EQ(cluster.run(cluster.apply_change(change)).code(), StatusCode::kFailedPrecondition);
+    change.set_is_removal_forced(true);
+    ASSERT_OK(cluster.run(cluster.apply_change(change)));
+    cluster.run_for(1min);
+    EXPECT_EQ(read_uptime(cluster) > initial_uptime, id == 8) << "node_id=" << id;
+  }
+}
+
 TEST(OutageUptimeTest, UptimeAdvancesInAFullClusterWhoseThreeLossesAreRepaired) {
   NodeCluster cluster(1, 8, {}, /*store_capacity_bytes=*/16 * mebibyte);
   cluster.run_for(5s);

@@ -29,11 +29,11 @@ TEST(StripeReturnTest, StripeIsRepairedOnceARestartBringsBackAFragment) {
   EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
 }
 
-TEST(StripeReturnTest, FirstFragmentThatReturnsAfterTheLossOfAllIsKept) {
+Status read_after_the_loss_and_return_of_all_fragments() {
   StripeCluster cluster;
   cluster.get_cluster_options().confirms_empty_directories = true;
   const auto blocks = cluster.create_objects(40);
-  ASSERT_OK(cluster.put(blocks));
+  VARVE_RETURN_IF_ERROR(cluster.put(blocks));
   const std::vector<NodeId> members = cluster.get_members(blocks.front());
   std::vector<simulator::SimulatedDisk::Snapshot> snapshots;
   for (const NodeId id : members) {
@@ -42,17 +42,22 @@ TEST(StripeReturnTest, FirstFragmentThatReturnsAfterTheLossOfAllIsKept) {
     snapshots.push_back(host.get_disk().take_snapshot());
     host.get_disk().wipe();
   }
-  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
-  ASSERT_OK(cluster.wait_until_repaired());
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+  VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
   // Any three of the five nodes have a locator of each block, and enough fragments.
   for (const size_t index : {4, 3, 0}) {
     cluster.get_store_host(members[index]).kill();
     cluster.get_store_host(members[index]).get_disk().roll_back(snapshots[index]);
-    ASSERT_OK(cluster.restart_node(members[index]));
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(members[index]));
     cluster.run_for(70s);
-    ASSERT_OK(cluster.run_cycle(blocks));
+    VARVE_RETURN_IF_ERROR(cluster.run_cycle(blocks));
   }
-  EXPECT_OK(cluster.read_and_compare(blocks));
+  return cluster.read_and_compare(blocks);
+}
+
+TEST(StripeReturnTest, FirstFragmentThatReturnsAfterTheLossOfAllIsKept) {
+  expect_rule_is_necessary("stripe.collector_reads_ledger", "no store node has",
+                           read_after_the_loss_and_return_of_all_fragments);
 }
 
 // Three nodes are started on empty directories without a confirmation, and then on their own again.

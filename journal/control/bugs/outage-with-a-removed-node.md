@@ -1,6 +1,6 @@
 # An outage ends when one of its three nodes is removed
 
-Date: 2027-01-09. Commit: bb32a89. Status: open.
+Date: 2027-01-09. Commit: bb32a89. Status: fixed.
 
 **Found by** a model testing [the fix for long outages](../../store/bugs/outage-ends-at-lost-after.md). Open.
 
@@ -12,3 +12,5 @@ Date: 2027-01-09. Commit: bb32a89. Status: open.
 Counting both would stop expiry for good in a working cluster. Left to try: recording in the table which nodes each partition has lost since its last complete repair.
 
 **Test.** `TwoLostOwnersCountAfterTheThirdIsRemoved` in `tests/store` is expected to fail.
+
+**Fixed since.** The [redundancy ledger](../../store/decisions/redundancy-ledger.md) keeps the debt of a removed or emptied node beside those of the absent ones. The controller also asked for the status only with three failed nodes, and now does with any debt. The tests are `TwoLostOwnersCountAfterTheThirdIsRemovedOrReturnsEmpty` and `UptimeStaysStoppedUntilTheLastOfThreeLostNodesIsRemoved`.

@@ -1,6 +1,6 @@
 # A loss that was long repaired made two dead nodes need `--force`
 
-Date: 2027-01-09. Commit: 96f5284. Status: open.
+Date: 2027-01-09. Commit: 96f5284. Status: fixed.
 
 **Found by** a model fixing the removal guard, with a test that it should not refuse too much.
 
@@ -16,3 +16,5 @@ Date: 2027-01-09. Commit: 96f5284. Status: open.
 
 **Still open.** If nodes are added while the two are down, their removal is still refused (`TwoStoppedNodesAreNotNeededAfterARepairedLossAndTwoAdditions`, expected to fail).
 By reading, the new nodes have incomplete groups and have repaired no loss, so the old one counts. Left to try: ignoring a node that joined after that loss, unless it lacks fragments.
+
+**Fixed since.** The [redundancy ledger](../../store/decisions/redundancy-ledger.md) forgets a loss once it is repaired, and counts a replaced member and its successor as one fragment. `TwoStoppedNodesAreNotNeededAfterARepairedLossAndTwoAdditions` passes.

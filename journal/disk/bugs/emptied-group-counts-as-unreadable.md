@@ -1,6 +1,6 @@
 # Emptied stripe groups made the loss of one rack unavailable
 
-Date: 2027-01-09. Commit: d484288. Status: open.
+Date: 2027-01-09. Commit: d484288. Status: fixed.
 
 **Found by** a model testing [the fix for long outages](../../store/bugs/outage-ends-at-lost-after.md), which caused it.
 
@@ -15,3 +15,5 @@ Date: 2027-01-09. Commit: d484288. Status: open.
 **Cost.** None.
 
 **Still open.** A model found that a restarted member reports an emptied group as incomplete until all others respond, so it counts again. `EmptiedGroupDoesNotCountAfterAMemberRestarts` is expected to fail.
+
+**Fixed since.** The [redundancy ledger](../../store/decisions/redundancy-ledger.md) records that a group is empty, so a restart cannot revive it. `EmptiedGroupDoesNotCountAfterAMemberRestarts` passes.

@@ -1,6 +1,6 @@
 # A repaired loss after an ended outage stopped expiry
 
-Date: 2027-01-09. Commit: bb32a89. Status: open.
+Date: 2027-01-09. Commit: bb32a89. Status: fixed.
 
 **Found by** a model testing [the fix for long outages](outage-ends-at-lost-after.md), which caused it. Partly open.
 
@@ -19,3 +19,5 @@ Comparing the versions in every case: owners that fail together can have differe
 
 **Still open.** A lost node of an earlier, repaired loss that was never removed makes the two numbers equal, so the outage seems to continue until lost nodes return or are removed.
 `OutageThatHasEndedDoesNotCountWithAnEarlierLoss` is expected to fail. Left to try: recording in the table which nodes each partition has lost since its last complete repair.
+
+**Fixed since.** The [redundancy ledger](../decisions/redundancy-ledger.md) names the nodes that each partition has lost since its last repair. `OutageThatHasEndedDoesNotCountWithAnEarlierLoss` passes.

@@ -1,6 +1,6 @@
 # With failure domains, collection dropped undecodable stripes that had live blocks
 
-Date: 2027-01-09. Commit: 469b594. Status: open.
+Date: 2027-01-09. Commit: 469b594. Status: fixed.
 
 **Found by** a model testing the fix for [returned fragments](returned-fragments-stay.md), which caused it.
 
@@ -20,3 +20,5 @@ Rejected: counting only the losses since the stripe was written. Stripes are dat
 **Cost.** One listing of the inventories in etcd for each page of stripes that has an undecodable one. A damaged copy counts as a loss, and so does the upgrade from 0.1.0.
 Once three nodes have had one, the fragments that a lost node brings back stay while they have live blocks, and can keep that node full again (`ReturnedFragmentIsCollectedAfterThreeReplacedDevices`, expected to fail).
 After more, unfinished stripes can stay too. Not measured.
+
+**Fixed since.** The [redundancy ledger](../decisions/redundancy-ledger.md) replaces the count of nodes that have ever lost data: the stripe stays only while some partition or group is suspect, or awaits a node. `ReturnedFragmentIsCollectedAfterThreeReplacedDevices` passes.

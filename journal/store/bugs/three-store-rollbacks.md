@@ -36,3 +36,5 @@ For removals, `RemovedHolderCountsAsOneOfThreeLosses`, `RemovalsWithinTwoLossesN
 
 **Cost.** After three reported losses the health stays `degraded` for a cycle, also if nothing is gone. Restarting three nodes of 0.1.0 together into this release counts as that.
 So do, once a node has been removed, repeated losses of two nodes within one repair, and a third removal before the nodes have recorded the end of a repair in etcd. Not measured.
+
+**The stripe groups are fixed.** The [redundancy ledger](../decisions/redundancy-ledger.md) counts the losses of each group, so `StatusShowsThreeLossesOfAStripeGroupBeforeACycle` passes.

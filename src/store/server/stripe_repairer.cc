@@ -141,6 +141,21 @@ Task<> StripeRepairer::recheck_unrecoverable_fragments(const PartitionTable& tab
   if (redundancy.ok() && !lacking.has_failed_node) invalidate_group(group_index);
 }
 
+// Collection drops the remains of a stripe only on the nodes that have them.
+Task<> StripeRepairer::forget_collected_fragments(const PartitionTable& table,
+                                                  GroupIndex group_index) {
+  GroupState& state = states_[group_index];
+  state.compared_epoch = store_.get_epoch();
+  const auto known_ids = state.unrecoverable_ids;
+  LackingFragments lacking;
+  const Result<Redundancy> redundancy =
+      co_await synchronize_group(table, group_index, Scope::all_stripes, lacking);
+  if (redundancy.ok() && *redundancy == Redundancy::complete && !lacking.has_failed_node &&
+      lacking.unrecoverable_ids.empty() && state.unrecoverable_ids == known_ids) {
+    state.unrecoverable_ids = std::make_shared<std::vector<FragmentId>>();
+  }
+}
+
 Task<Status> StripeRepairer::check_group(GroupIndex group_index) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
   if (!table->groups[group_index].has_member(context_.node_id)) co_return Status();
@@ -177,6 +192,7 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
         co_await synchronize_group(table, group_index, scope, lacking);
     if (state.invalidation_count != invalidation_count) co_return Status();
     state.compared_version = table.version;
+    state.compared_epoch = store_.get_epoch();
     state.has_merged_marks |= redundancy.ok();
     state.unrecoverable_ids =
         std::make_shared<std::vector<FragmentId>>(std::move(lacking.unrecoverable_ids));
@@ -190,6 +206,8 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
     status = redundancy.status();
   } else if (state.recheck_time && *state.recheck_time <= context_.runtime.get_monotonic_time()) {
     co_await recheck_unrecoverable_fragments(table, group_index);
+  } else if (state.has_unrecoverable_fragments() && state.compared_epoch < store_.get_epoch()) {
+    co_await forget_collected_fragments(table, group_index);
   }
   if (scope == Scope::critical_stripes && needs_handoff(table, group_index) &&
       !table.groups[group_index].has_member(context_.node_id)) {

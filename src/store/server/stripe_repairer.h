@@ -54,6 +54,7 @@ class StripeRepairer {
 
     uint64_t invalidation_count = 0;
     TableVersion compared_version{};
+    GcEpoch compared_epoch{};
     Redundancy redundancy = Redundancy::incomplete;
     bool awaits_handoff = false;  // Also if redundancy is more severe.
     bool has_merged_marks = false;
@@ -74,6 +75,7 @@ class StripeRepairer {
   Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,
                                              Scope scope, LackingFragments& lacking);
   Task<> recheck_unrecoverable_fragments(const PartitionTable& table, GroupIndex group_index);
+  Task<> forget_collected_fragments(const PartitionTable& table, GroupIndex group_index);
   Task<Status> merge_marks(const StripeGroup& group, const InventoryPage& page);
   Task<Result<Redundancy>> synchronize_page(const PartitionTable& table, const StripeGroup& group,
                                             const InventoryPage& page, Scope scope,
