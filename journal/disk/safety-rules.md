@@ -10,7 +10,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A disk with unfolded references is folded, not handed over. | `disk.handover_excludes_references` | `disk`: `DiskWithReferencesIsFoldedInstead` | [takeover](decisions/takeover.md) |
 | A held disk accepts no write, under any owner. | `disk.hold_blocks_writes` | `disk`: `HeldDiskAcceptsNoWrite` | [atomic-operations](decisions/atomic-operations.md) |
 | Whoever finds a hold waits for the operation's decision. | `disk.reader_waits_for_decision` | `disk`: `ClientOfAHeldDiskWaitsForTheDecision` | [atomic-operations](decisions/atomic-operations.md) |
-| After the timeout, the operation is aborted before a hold ends. | `disk.abort_precedes_release` | `disk`: `PausedExecutorCannotCommitAfterTheTimeout` | [atomic-operations](decisions/atomic-operations.md) |
+| After the timeout, the operation is aborted before a hold ends. | `disk.abort_precedes_release` | `disk`: `OwnerAbortsBeforeItGivesUpOnADelayedDecision` | [atomic-operations](decisions/atomic-operations.md) |
+| A hold is repeated at the next owner of its disk. | `disk.hold_is_repeated_at_next_owner` | `disk`: `HoldIsRepeatedAtTheNextOwner` | [atomic-operations](decisions/atomic-operations.md) |
 | A commit fences the clients of its disks. | `disk.intent_revokes_attachments` | `disk`: `CommitFencesTheClientsOfItsDisks` | [atomic-operations](decisions/atomic-operations.md) |
 | No fold changes the head of a held disk. | `disk.fold_skips_held_disk` | `disk`: `FoldDoesNotReplaceTheRestoredHead` | [atomic-operations](decisions/atomic-operations.md) |
 | The restore entries of an operation share a timestamp above every member's last. | `disk.restore_entries_share_timestamp` | `disk`: `NoTimeFallsBetweenTheRestoreEntries` | [atomic-operations](decisions/atomic-operations.md) |

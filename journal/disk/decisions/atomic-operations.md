@@ -19,8 +19,8 @@ a killed command left its lines applied. One graceful restart of a node stopped 
 | What is the deadline? | (a) A cluster time in the record. (b) Each waiter counts from its own start. | (b). The owner starts to wait when its disk pauses, so the pause is bounded whatever the clocks do. |
 
 **Failed owners.** A hold is repeatable, so `call_owner` sends it to the next owner. The first design deadlocked on paper: if the owner commits the hold and dies before it replies, the repeated request makes a successor
-acquire the disk, which waits for the decision, which waits for the request. So the executor also watches the record. This and "an abort fences nobody" are properties of the structure, with no guard to remove;
-`KilledOwnersAreTakenOverAndAbortNothing` and `AbortOnlyDelaysTheWritesOfRunningClients` test them.
+acquire the disk, which waits for the decision, which waits for the request. So the executor also watches the record. That an abort fences nobody follows from the structure, with no guard to remove;
+`AbortOnlyDelaysTheWritesOfRunningClients` tests it.
 
 **Two operations.** One that finds the hold of an undecided other fails, since waiting would deadlock two that share two disks. Both can fail. A wrong guess in the first test: the later operation usually never sees the hold,
 because reading its sources has already waited for the decision.
@@ -30,3 +30,6 @@ because reading its sources has already waited for the decision.
 **For an HTTP API.** The caller chooses the id, so it is the idempotency key: a repeated request returns the first decision, another request is refused by its digest, and a cancellation of an unused id leaves a record
 that keeps it from starting. The request is stored, so the operation needs no caller. A project would be a prefix of the id and a field. Other long work needs a case in `OperationRequest`, and states of its own.
 Other changes still use the audit record alone, and a single restore to a sequence or time is still one transaction of its owner.
+
+**A test that proved nothing.** Pausing the executor at each step for 40 s passed without `disk.abort_precedes_release`, because the executor's own timeout aborted the operation when it resumed.
+The rule matters only for a commit that is already on its way to etcd, so its test delays that transaction and kills the executor.

@@ -197,14 +197,18 @@ Task<Result<PublishedHead>> read_recorded_head(meta::MetaStore& meta, store::Obj
                                                DiskRecord record_hint) {
   uint64_t stream_id = record_hint.owner_stream_id();
   while (true) {
-    std::vector<std::string> keys{get_disk_key(DiskId{record_hint.id()}),
-                                  log::get_stream_key(StreamId{stream_id})};
+    std::vector<std::string> keys{get_disk_key(DiskId{record_hint.id()})};
+    if (stream_id != 0) keys.push_back(log::get_stream_key(StreamId{stream_id}));
     VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(keys));
     VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, meta::parse_versioned<DiskRecord>(values[0]));
     if (!disk.exists()) {
       co_return make_error(StatusCode::kNotFound, "'{}' has been deleted", record_hint.name());
     }
     const uint64_t read_stream_id = std::exchange(stream_id, disk.value.owner_stream_id());
+    if (stream_id == 0) {
+      VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(disk.value.head()));
+      co_return PublishedHead{std::move(disk), head_hash};
+    }
     if (read_stream_id != stream_id) continue;
 
     VARVE_CO_ASSIGN_OR_RETURN(const auto stream,

@@ -12,9 +12,7 @@ namespace varve::disk {
 namespace {
 
 constexpr int max_member_error_count = 256;
-// Each member in progress has a block map's overlay in memory.
-constexpr size_t max_concurrent_batch_count = 4;
-constexpr size_t max_concurrent_build_count = 32;
+constexpr size_t max_concurrent_batch_count = 8;
 
 bool concerns_all_members(const Status& error) {
   return is_retryable_error(error) || absl::IsCancelled(error) || absl::IsResourceExhausted(error);
@@ -76,9 +74,8 @@ Task<Status> OperationExecution::try_publish_batch(std::span<Intent> batch, size
   ServerContext& context = get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context.meta));
   store::ObjectWriter writer(context.store, gc_epoch);
-  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-      batch.size(), max_concurrent_build_count, [&](size_t index) -> Task<Status> {
-        co_await yield_if_due(Priority::fold);
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(batch.size(), batch.size(), [&](size_t index) -> Task<Status> {
         const Status status = co_await build_intent(first_index + index, batch[index], writer);
         if (!status.ok() && !concerns_all_members(status))
           add_member_error(first_index + index, status);
@@ -86,31 +83,31 @@ Task<Status> OperationExecution::try_publish_batch(std::span<Intent> batch, size
       }));
   VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
 
-  std::vector<std::string> keys;
-  keys.reserve(batch.size());
-  for (size_t index = 0; index < batch.size(); ++index)
-    keys.push_back(get_intent_key(make_hold(id_, first_index + index)));
+  // The scope suffices: a delayed copy either writes the same values again, or lacks the epoch.
+  meta::Transaction transaction;
+  for (size_t index = 0; index < batch.size(); ++index) {
+    transaction.mutations.push_back(
+        {get_intent_key(make_hold(id_, first_index + index)), batch[index].SerializeAsString()});
+  }
   meta::TransactionScope scope{.guard = get_guard()};
   // A cycle that began after the puts has not marked their objects, and its roots lack them.
   if (is_rule_enforced("disk.intent_requires_gc_epoch")) scope.gc_epoch = gc_epoch;
-  const auto put_intents = [&](meta::Attempt& attempt) -> Task<Status> {
-    VARVE_CO_RETURN_IF_ERROR(co_await attempt.read_many(keys));
-    for (size_t index = 0; index < batch.size(); ++index)
-      attempt.put_message(keys[index], batch[index]);
-    co_return Status();
-  };
-  co_return (co_await meta::run_transaction(context.meta, std::move(scope), put_intents)).status();
+  co_return get_status(
+      co_await meta::commit_transaction(context.meta, std::move(scope), std::move(transaction)));
+}
+
+Task<Semaphore::Permit> OperationExecution::acquire_map_slot() {
+  Semaphore::Permit slot = co_await map_slots_.acquire();
+  co_await yield_if_due(Priority::fold);
+  co_return slot;
 }
 
 Task<Status> OperationExecution::write_payload(std::span<const meta::Transaction::Mutation> parts) {
   for (const meta::Transaction::Mutation& part : parts) {
-    const auto put_part = [&](meta::Attempt& attempt) -> Task<Status> {
-      VARVE_CO_RETURN_IF_ERROR(co_await attempt.read(part.key));
-      attempt.put(part.key, *part.value);
-      co_return Status();
-    };
-    VARVE_CO_RETURN_IF_ERROR(co_await meta::run_transaction(
-        get_context().meta, {.guard = get_guard(), .waits_for_etcd = true}, put_part));
+    meta::Transaction transaction;
+    transaction.mutations.push_back(part);
+    VARVE_CO_RETURN_IF_ERROR(co_await meta::commit_transaction(
+        get_context().meta, {.guard = get_guard()}, std::move(transaction)));
   }
   co_return Status();
 }

@@ -37,6 +37,8 @@ class OperationExecution {
 
   // Publishes intents in batches, after build_intent has filled in each under the batch's epoch.
   Task<Status> publish_intents(std::vector<Intent>& intents, IntentBuilder build_intent);
+  // An IntentBuilder holds a slot while it has a block map in memory.
+  Task<Semaphore::Permit> acquire_map_slot();
   // Writes parts, each in a transaction of its own.
   Task<Status> write_payload(std::span<const meta::Transaction::Mutation> parts);
   // Commits the record with state, together with transaction. kCancelled means that the execution
@@ -52,6 +54,7 @@ class OperationExecution {
   VersionedOperation operation_;
   size_t member_error_count_ = 0;
   bool has_decided_ = false;
+  Semaphore map_slots_{128};
 };
 
 }  // namespace varve::disk

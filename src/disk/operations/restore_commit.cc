@@ -43,9 +43,11 @@ class RestoreCommit {
     WallTime last_timestamp;
   };
 
-  // A fold that began before the hold can still replace the head, but adds no entry.
+  // A fold that began before the hold can still replace the head of an owned disk, but adds no
+  // entry.
   Task<Result<Hash>> read_head_hash(size_t index) {
     DiskRecord& record = held_disks_[index].record;
+    if (record.has_hold() && record.owner_stream_id() == 0) co_return parse_hash(record.head());
     record.set_id(intents_[index].disk().id());
     record.set_name(intents_[index].disk().name());
     VARVE_CO_ASSIGN_OR_RETURN(PublishedHead published,
@@ -108,6 +110,7 @@ class RestoreCommit {
   Task<Status> build_head(size_t index, Intent& intent, store::ObjectWriter& writer) {
     if (intent.is_creation()) co_return Status();
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, co_await read_head_hash(index));
+    const Semaphore::Permit slot = co_await execution_.acquire_map_slot();
     VARVE_CO_ASSIGN_OR_RETURN(const auto history,
                               convert_missing_to_conflict(co_await history::DiskHistory::open(
                                   context_.history, head_hash, context_.options.history)));

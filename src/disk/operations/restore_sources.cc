@@ -203,6 +203,7 @@ class SourceReader {
     VARVE_CO_ASSIGN_OR_RETURN(
         const ResolvedVersion version,
         co_await execution_.get_server().resolve_version(source.disk, source.point));
+    const Semaphore::Permit slot = co_await execution_.acquire_map_slot();
     VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
                               convert_missing_to_conflict(co_await history::write_checkpoint_at(
                                   context_.history, version.head, version.sequence, writer)));

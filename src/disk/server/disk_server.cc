@@ -76,6 +76,8 @@ Task<Result<SequenceNumber>> resolve_point(ServerContext& context, const Resolve
 
 // A repeated resize could be refused, or applied again, after another change of the size.
 bool is_repeatable(const OwnerRequest& request) {
+  // Otherwise the failure of one owner would abort the restores of all other disks.
+  if (request.has_hold()) return is_rule_enforced("disk.hold_is_repeated_at_next_owner");
   return !request.has_restore() && !request.has_replay() && !request.has_resize();
 }
 

@@ -125,7 +125,7 @@ void OperationCluster::hold_decision() {
 }
 
 void OperationCluster::release_commits() {
-  is_held_ = nullptr;
+  hold_no_further_commits();
   get_etcd().release_held_commits();
 }
 

@@ -42,6 +42,7 @@ class OperationCluster : public DiskCluster {
   void hold_commit(std::function<bool(const meta::Transaction&)> predicate);
   // Holds the transaction that commits the operation.
   void hold_decision();
+  void hold_no_further_commits() { is_held_ = nullptr; }
   void release_commits();
 
   // The default value if the operation has no record.

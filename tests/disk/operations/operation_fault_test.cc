@@ -104,14 +104,26 @@ TEST_P(OperationFaultTest, CancellationChangesAllDisksOrNone) {
 
 // Nothing resumes the operation, so its owners abort it, and the executor returns afterwards.
 TEST_P(OperationFaultTest, PausedExecutorCannotCommitAfterTheTimeout) {
+  EXPECT_OK(run_at_each_step(GetParam(), [](OperationCluster& cluster) {
+    cluster.get_host(OperationCluster::executor_index).pause();
+    cluster.run_for(40s);
+    cluster.get_host(OperationCluster::executor_index).resume();
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_finished());
+    return cluster.check_all_or_none();
+  }));
+}
+
+TEST(OperationOwnerTest, OwnerAbortsBeforeItGivesUpOnADelayedDecision) {
   expect_rule_is_necessary("disk.abort_precedes_release", "contradicts", [] {
-    return run_at_each_step(GetParam(), [](OperationCluster& cluster) {
-      cluster.get_host(OperationCluster::executor_index).pause();
-      cluster.run_for(40s);
-      cluster.get_host(OperationCluster::executor_index).resume();
-      VARVE_RETURN_IF_ERROR(cluster.wait_until_finished());
-      return cluster.check_all_or_none();
-    });
+    OperationCluster cluster(1, 72h, {.operation_timeout = 3s});
+    cluster.start_operation(OperationCluster::make_default_request());
+    cluster.hold_decision();
+    cluster.get_host(OperationCluster::executor_index).kill();
+    cluster.run_for(30s);
+    cluster.release_commits();
+    cluster.start_controller();
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_finished());
+    return cluster.check_all_or_none();
   });
 }
 
@@ -150,6 +162,26 @@ TEST(OperationCollectionTest, IntentsAreRoots) {
 
 TEST(OperationCollectionTest, IntentsAreBuiltAgainAfterACycle) {
   expect_rule_is_necessary("disk.intent_requires_gc_epoch", "hash=", collect_before_each_step);
+}
+
+TEST(OperationOwnerTest, HoldIsRepeatedAtTheNextOwner) {
+  expect_rule_is_necessary("disk.hold_is_repeated_at_next_owner", "nothing was restored", [] {
+    OperationCluster cluster;
+    cluster.start_operation(
+        OperationCluster::make_request({OperationCluster::make_member("b", 1)}));
+    cluster.hold_commit([](const meta::Transaction& transaction) {
+      return std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
+        return mutation.key.starts_with(disk_key_prefix);
+      });
+    });
+    cluster.get_host(1).kill();
+    // The former owner's transaction stays delayed until its stream is fenced.
+    cluster.hold_no_further_commits();
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_finished());
+    cluster.release_commits();
+    VARVE_RETURN_IF_ERROR(get_abort_status(cluster.get_operation()));
+    return cluster.check_state("b", OperationCluster::make_text("b", "first"));
+  });
 }
 
 TEST(OperationEtcdTest, LostAndLateTransactionsChangeAllDisksOrNone) {
