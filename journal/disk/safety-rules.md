@@ -34,6 +34,18 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A probe that can send no byte fails. | `nbd.probe_needs_output` | `disk`: `WriteIsNotAppliedAfterAProbeThatSentNoByte` | [abandoned-write-on-shared-disk](bugs/abandoned-write-on-shared-disk.md) |
 | A new attachment sees every earlier entry. | `disk.attachment_waits_for_earlier_writes` | `disk`: `NewAttachmentReadsEveryWriteThatWasSequencedBeforeIt` | [abandoned-write-surfaces-between-reads](bugs/abandoned-write-surfaces-between-reads.md) |
 | No attachment opens while a restore commits. | `disk.attachment_waits_for_operation` | `disk`: `RestoreFencesAnAttachmentThatOpensWhileItCommits` | [attachment-during-restore](../gateway/bugs/attachment-during-restore.md) |
+| A client that may be returning is refused if its attachment is revoked. | `disk.revoked_origin_is_refused` | `disk`: `IsRefusedAfterARestore` | [attachments](../gateway/decisions/attachments.md) |
+| | `gateway.revoked_origin_is_refused` | `disk`: `IsRefusedAfterARestore` | [attachments](../gateway/decisions/attachments.md) |
+| Otherwise it joins that attachment. | `disk.returning_client_joins` | `disk`: `DoesNotFenceTheDestinationOfItsMigration` | [attachments](../gateway/decisions/attachments.md) |
+| | `gateway.returning_client_joins` | `disk`: `DoesNotFenceTheDestinationOfItsMigration` | [attachments](../gateway/decisions/attachments.md) |
+| Only `NBD_CMD_DISC` closes a session. | `nbd.only_disconnect_closes_session` | `disk`: `IsRefusedAfterARestore` | [attachments](../gateway/decisions/attachments.md) |
+| An open session may be lost until its client is confirmed. | `nbd.open_session_needs_confirmation` | `disk`: `IsRefusedWhileItsFormerConnectionSeemsOpen` | [attachments](../gateway/decisions/attachments.md) |
+| A session is recorded before its reply, and counts as lost after a crash. | `disk.origin_is_recorded_before_reply` | `disk`: `IsRefusedAfterACrashThatFollowsItsHandshakeAtOnce` | [attachments](../gateway/decisions/attachments.md) |
+| | `gateway.restart_loses_open_sessions` | `disk`: `IsRefusedAfterACrashThatFollowsItsHandshakeAtOnce` | [attachments](../gateway/decisions/attachments.md) |
+| The fence orders attachments first, and then their sessions. | `disk.fence_orders_attachments` | `disk`: `DoesNotFenceTheDestinationOfItsMigration` | [attachments](../gateway/decisions/attachments.md) |
+| | `disk.fence_orders_sessions` | `disk`: `SessionsOfOneAttachmentNeverAlternate` | [attachments](../gateway/decisions/attachments.md) |
+| A valid named attachment excludes new plain ones. | `disk.named_attachment_excludes_plain_names` | `disk`: `ExcludesPlainNames` | [attachments](../gateway/decisions/attachments.md) |
+| `disk detach` ends the attachment's sessions. | `disk.detach_ends_sessions` | `disk`: `DetachmentEndsItsSessionsForGood` | [attachments](../gateway/decisions/attachments.md) |
 | A deletion fences. | `disk.deletion_fences_attachments` | `disk`: `DeletionFencesAfterAnUndeletion` | [deletion-does-not-fence](bugs/deletion-does-not-fence.md) |
 | A gateway resumes only at a request number of its own. | `nbd.check_last_request_number` | `disk`: `GatewayFailsIfAnotherClientRaisedItsRequestNumber` | [foreign-resumption-drops-writes](../gateway/bugs/foreign-resumption-drops-writes.md) |
 | A resumption needs the attachment's secret. | `disk.resumption_needs_secret` | `disk`: `ForeignResumptionDropsNoWriteThatIsInFlight` | [foreign-resumption-drops-writes](../gateway/bugs/foreign-resumption-drops-writes.md) |

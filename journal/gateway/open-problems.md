@@ -9,4 +9,5 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - Without `reconnect-delay`, a running VM sees a new disk size only by migration or through QMP.
 - A gateway that restarts more often than a request takes [never completes it](../testing/measurements/fault-runs-with-stripes.md#a-gateway-that-stalls). With a sixth of a core, 1 MiB took up to 8 s.
 - At a load average of over 100, three disks of a fault run [stalled for 51 to 53 s](../testing/measurements/fault-runs-with-stripes.md#runs) behind a gateway that was not restarted, and at 60 one for 55 s. The cause was not isolated.
-- The simulator does not restart gateways; only unit tests and real processes do.
+- The simulator has no keeper, so a restarted gateway there loses its connections. Only real processes test kept connections, and the origins of a Unix socket.
+- A client that sends `NBD_CMD_DISC` and closes its Unix socket while no gateway runs counts as lost until its process exits.

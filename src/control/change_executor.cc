@@ -2,6 +2,7 @@
 
 #include "control/admin_client.h"
 #include "control/admin_conversions.h"
+#include "control/attachment_changes.h"
 #include "control/grant_revocation.h"
 #include "control/grants.h"
 #include "control/group_handlers.h"
@@ -74,6 +75,11 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
           co_await disks_.call(&disk::DiskAdmin::replay_entries, change.replay().source().name(),
                                convert_range(change.replay().source()),
                                change.replay().target_name(), change.replay().is_forced(), claim));
+    case admin::Change::kAttach:
+    case admin::Change::kDetach:
+    case admin::Change::kUnblock:
+      co_return co_await apply_attachment_change(context_, disks_, std::move(change),
+                                                 policy_.uses_grants, claim);
     case admin::Change::kResize:
       co_return make_response(co_await disks_.call(&disk::DiskAdmin::resize_disk,
                                                    change.resize().name(),

@@ -9,6 +9,7 @@ namespace varve::control {
 struct ChangePolicy {
   Duration default_retention = 72h;
   bool allow_purge = false;
+  bool uses_grants = false;  // False without TLS.
 };
 
 // Validates and applies the changes of the admin API. Thread: the control loop.

@@ -118,6 +118,8 @@ Task<Result<admin::QueryResponse>> ControlPlane::handle_query(admin::Query query
   switch (query.query_case()) {
     case admin::Query::kListDisks:
       co_return co_await inspector_.list_disk_page(query.list_disks());
+    case admin::Query::kReportAttachments:
+      co_return co_await inspector_.report_attachments(query.report_attachments());
     case admin::Query::kListLostStreams:
       co_return co_await inspector_.list_lost_streams();
     case admin::Query::kReadLog:

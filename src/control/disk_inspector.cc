@@ -138,6 +138,14 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
   co_return details;
 }
 
+Task<Result<admin::QueryResponse>> DiskInspector::report_attachments(std::string name) {
+  admin::QueryResponse response;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      *response.mutable_attachment_report(),
+      co_await disks_.call(&disk::DiskAdmin::report_attachments, std::move(name)));
+  co_return response;
+}
+
 Task<Result<admin::QueryResponse>> DiskInspector::list_lost_streams() {
   VARVE_CO_ASSIGN_OR_RETURN(const auto streams,
                             co_await disks_.call(&disk::DiskAdmin::list_lost_streams));

@@ -19,6 +19,7 @@ class DiskInspector {
   // Measuring the usage reads the addresses of much of the disk's map.
   Task<Result<admin::DiskDetails>> describe_disk(std::string name, bool measures_usage = false);
   Task<Result<admin::QueryResponse>> list_lost_streams();
+  Task<Result<admin::QueryResponse>> report_attachments(std::string name);
 
  private:
   // The owner comes first, and otherwise a node that depends on the disk, which spreads the load.

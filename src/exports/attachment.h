@@ -10,6 +10,7 @@
 #include "base/result.h"
 #include "base/session_id.h"
 #include "exports/floor.h"
+#include "exports/tracked_session.h"
 #include "runtime/task.h"
 
 namespace varve::exports {
@@ -19,15 +20,18 @@ inline constexpr uint32_t min_block_size = 512;
 
 struct ExportInfo {
   DiskId disk_id{};
-  SessionId session_id{};  // Zero in a description, and if the export is reopened by name.
+  // Both are zero in a description, and if the export is reopened by name. They differ if the
+  // session has joined an older attachment.
+  AttachmentId attachment_id{};
+  SessionId session_id{};
   uint64_t size_bytes = 0;
   bool is_read_only = false;
   bool allows_multiple_connections = false;
   // A name that keeps denoting the same state: a time in the requested name is resolved.
   std::string canonical_name;
-  // The last applied request number when the attachment was opened. Older nodes report none.
+  // The last applied request number when the session was opened, unless it cannot write.
   std::optional<uint64_t> last_request_number;
-  uint64_t resumption_secret = 0;  // A resumption must present it. Zero if none is needed.
+  uint64_t resumption_secret = 0;  // A resumption or a join must present it.
   bool has_floors = false;         // The methods of Attachment that concern floors have an effect.
 };
 
@@ -36,7 +40,7 @@ struct WriteRequest {
   uint64_t offset = 0;
   uint32_t length = 0;
   ByteSpan payload;
-  // Zero, or increasing within the attachment. A number that was already applied is acknowledged
+  // Zero, or increasing within the session. A number that was already applied is acknowledged
   // without being applied again.
   uint64_t request_number = 0;
   // What store_payload returned for payload, if it was called.
@@ -49,10 +53,10 @@ struct AllocationExtent {
   bool is_zero = false;
 };
 
-// One client's connection to a disk, or to a read-only state. Errors:
+// One session: a client's connection to a disk, or to a read-only state. Errors:
 //   kOutOfRange         the range ends past the disk
 //   kResourceExhausted  the cluster is full; the write was not applied
-//   kPermissionDenied   the export is read-only, or a newer attachment has fenced this one
+//   kPermissionDenied   the export is read-only, or the session is fenced
 //   kDataLoss           no node has an intact copy of a block
 //   kUnavailable        this server no longer serves the disk: close the connection without a
 //                       reply, since the outcome of unacknowledged writes is unknown
@@ -114,10 +118,19 @@ class Attachment {
   // Loads a bounded prefix of the range into the cache.
   virtual Task<Status> prefetch(uint64_t offset, uint64_t length) = 0;
 
-  // Says that every request has a reply, and that the client will not resume the attachment.
+  // Says that every request has a reply, and that the client will not resume the session.
   virtual void detach() {}
   // Returns when the connection must close, with the reason.
   virtual Task<Status> wait_until_closed() = 0;
+
+  // Null unless the record of the client's origin lists this session.
+  TrackedSession* get_tracker() const { return tracker_.get(); }
+  void set_tracker(std::unique_ptr<TrackedSession> tracker) { tracker_ = std::move(tracker); }
+  // The connection has probed its client for the tracker.
+  virtual void record_tracker_probe() {}
+
+ private:
+  std::unique_ptr<TrackedSession> tracker_;
 };
 
 }  // namespace varve::exports

@@ -10,22 +10,28 @@
 namespace varve::exports {
 
 struct AttachRequest {
-  std::string export_name;    // NAME, NAME@SEQUENCE or NAME@RFC3339
-  bool is_resumable = false;  // The client resumes its attachment when the connection closes.
-  // To resume an attachment after a failover: its disk and id. The name is then ignored.
+  // The origin of a client that connects to a node without a gateway.
+  std::string get_node_origin() const { return client_name.empty() ? "plaintext" : client_name; }
+
+  std::string export_name;    // NAME, NAME@SEQUENCE, NAME@RFC3339 or an AttachmentName
+  bool is_resumable = false;  // The client resumes its session when the connection closes.
+  // If it is not zero, the name is ignored. The request then resumes resumed_session_id after a
+  // failover, or without that opens a new session of joined_attachment_id.
   DiskId resumed_disk_id{};
+  AttachmentId joined_attachment_id{};  // Zero if the resumed session has created its attachment.
   SessionId resumed_session_id{};
-  // With any value, a new attachment of a live disk gets a secret. A resumption of such an
-  // attachment is kUnavailable without a value, which an older relay drops.
-  std::optional<uint64_t> resumption_secret;
+  uint64_t resumption_secret = 0;
   // How long the client has already waited for the owner, which shortens the check of its health.
   Duration owner_unresponsive_duration{};
   // If it is not zero and export_name denotes another disk, the result is kUnavailable.
   DiskId authorized_disk_id{};
-  // The credential and the address of the peer, for administrators.
+  // The client may open export_name again after it has lost this connection, and continue.
+  bool may_return = false;
+  // The credential has PeerRole::client. A relay passes on this and client_name.
+  bool is_client_restricted = false;
   std::string client_name;
-  std::string client_address;
-  uint64_t gateway_id = 0;  // Random per gateway process; zero for any other client.
+  std::string client_address;  // Of the peer, which may be a relay.
+  uint64_t gateway_id = 0;     // Random per gateway process; zero for any other client.
 };
 
 // Fails if the name that was authorized has since passed to another disk, whose id is disk_id.
@@ -53,7 +59,7 @@ using AttachResult = std::variant<std::unique_ptr<Attachment>, RemoteOwner, Loca
 
 // The disks of the cluster, as one server thread offers them. Errors are kNotFound (unknown name),
 // kInvalidArgument (malformed name), kOutOfRange (point outside the window), kPermissionDenied
-// (the resumed attachment is fenced or another client's), and kUnavailable (try again, perhaps on
+// (the attachment is revoked or another client's), and kUnavailable (try again, perhaps on
 // another node). Calls may be cancelled. Thread: one event loop.
 class ExportProvider {
  public:

@@ -1,9 +1,11 @@
 #pragma once
 
-#include "gateway/attachment_registry.h"
+#include <filesystem>
+
 #include "gateway/gateway_attachment.h"
 #include "gateway/gateway_router.h"
 #include "gateway/keeper_client.h"
+#include "gateway/origin_table.h"
 #include "nbd/nbd_server.h"
 #include "nbd/nbd_session.h"
 
@@ -16,13 +18,17 @@ class Gateway : private exports::ExportProvider {
   Gateway(Runtime& runtime, GatewayOptions options);
 
   // address is HOST:PORT or the path of a Unix socket. Returns the bound address.
-  Result<std::string> listen(const std::string& address) { return server_.listen(address); }
+  Result<std::string> listen(const std::string& address);
 
+  // Call at most one of these two, after listen and before the event loop next runs. With neither,
+  // the next gateway takes every client for a new one.
+  //
   // Makes client connections outlast this process, and resumes those of the previous gateway that
-  // had the same names. Call it before the event loop next runs. A process whose connection the
-  // gateway has closed or lost then also keeps its attachment, by a file in state_directory.
-  void keep_connections(UringRuntime& runtime, KeeperNames names,
+  // had the same keeper_name. The records of the clients' origins are files in state_directory.
+  void keep_connections(UringRuntime& runtime, std::string keeper_name,
                         const std::filesystem::path& state_directory);
+  // Connections end with this gateway. records are those that the previous one has left in store.
+  void keep_origins(std::shared_ptr<OriginStore> store, std::vector<OriginRecord> records);
 
  private:
   struct OpenSession : ListHook {
@@ -35,20 +41,12 @@ class Gateway : private exports::ExportProvider {
                              exports::Attachment& attachment);
   void join_floor(const Socket& socket, GatewayAttachment& attachment);
   Task<> resume_session(std::unique_ptr<ReplayingSocket> socket);
+  // Returns an error with which every request of the connection must fail.
+  Task<Status> join_kept_session(ReplayBuffer& buffer, nbd::ExportChoice join);
   Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
                            exports::Attachment& attachment);
   Task<Status> close_connections(std::string export_name);
-  Task<Result<exports::AttachResult>> open_attachment(exports::AttachRequest request);
-  // Returns an attachment of a possible return to info, whose requests all fail with status.
-  std::unique_ptr<GatewayAttachment> make_failed_attachment(const exports::AttachRequest& request,
-                                                            exports::ExportInfo info,
-                                                            const Status& status);
-  // These serve a handshake that may be a return: with a new attachment of the same disk, or with
-  // the suspended one.
-  Task<Result<exports::AttachResult>> attach_beside_writer(
-      exports::AttachRequest request, AttachmentRegistry::Reconnection reconnection);
-  Task<Result<exports::AttachResult>> resume_attachment(
-      AttachmentRegistry::Reconnection reconnection);
+  Task<Result<std::unique_ptr<GatewayAttachment>>> open_session(exports::AttachRequest request);
 
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override;
@@ -56,10 +54,11 @@ class Gateway : private exports::ExportProvider {
 
   GatewayRouter router_;
   ClientFloors floors_;
+  OriginTable origins_{router_};
+  std::string address_;
 
   nbd::SharedBufferPool buffer_pool_;
   IntrusiveList<OpenSession> sessions_;
-  std::optional<AttachmentRegistry> registry_;
   nbd::NbdServer server_;
   TaskGroup resumed_sessions_;
   std::optional<KeeperClient> keeper_;

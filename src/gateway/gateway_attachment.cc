@@ -4,7 +4,6 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
-#include "gateway/client_socket.h"
 
 namespace varve::gateway {
 namespace {
@@ -19,7 +18,6 @@ constexpr int restart_timeout_factor = 4;
 // A probe sends one byte of the next reply's magic number.
 constexpr size_t max_probe_count = sizeof(nbd::nbd_simple_reply_magic);
 constexpr Duration last_probe_stall_timeout = 1min;
-constexpr Duration first_write_poll_interval = 10ms;
 
 nbd::NbdCommand get_command(Operation operation) {
   if (operation == Operation::write) return nbd::NbdCommand::write;
@@ -32,8 +30,7 @@ Status get_write_outcome(Status status, bool was_sent_before) {
   return make_error(StatusCode::kUnknown, "the write may have been applied before: {}", status);
 }
 
-}  // namespace
-
+// Fails, from then on, if the owner's last applied request number contradicts bounds.
 // Above the bounds, another client has written on this attachment, and the owner would acknowledge
 // later writes without applying them. Below them, the disk lacks acknowledged writes.
 Status check_request_number(RequestNumberBounds& bounds, const exports::ExportInfo& owner_info) {
@@ -48,23 +45,24 @@ Status check_request_number(RequestNumberBounds& bounds, const exports::ExportIn
       number, bounds.last_acknowledged, bounds.last_sent);
 }
 
+}  // namespace
+
 nbd::ExportChoice GatewayAttachment::make_choice(std::string export_name) {
   return {.export_name = std::move(export_name),
           .extension = nbd::NbdAttachOption{.flags = nbd::nbd_attach_flag_numbered},
-          .resumption_secret = 0};
+          .origin = nbd::OriginOption{}};
 }
 
-GatewayAttachment::GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
+GatewayAttachment::GatewayAttachment(GatewayRouter& router, ClientOrigin origin,
+                                     exports::ExportInfo info,
                                      std::optional<nbd::OpenedExport> opened,
-                                     RequestNumberBounds number_bounds, std::string former_address,
-                                     Status final_error)
+                                     std::string former_address, Status final_error)
     : router_(router),
       runtime_(router.get_runtime()),
+      origin_(origin),
       info_(std::move(info)),
       former_address_(std::move(former_address)),
-      final_error_(std::move(final_error)),
-      own_number_bounds_(number_bounds),
-      last_write_number_(number_bounds.last_sent) {
+      final_error_(std::move(final_error)) {
   holder_.send_writes = [this] { send_writes(); };
   if (opened) adopt_connection(*std::move(opened));
   router.add_route(route_);
@@ -78,141 +76,17 @@ GatewayAttachment::~GatewayAttachment() {
   connection_tasks_.cancel_all();
   router_.get_serial_writer().record_completion(writes_.size());
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
-  if (file_ != nullptr && file_->get_holder() == this) file_->set_holder(nullptr);
-  if (is_suspended_ || !try_close_file()) {
-    if (file_ != nullptr) file_->save_number_bounds(*number_bounds_);
+  set_tracker(nullptr);  // It reports a loss before handle_end_ is called.
+  if (!final_error_.ok() || is_suspended_) {
+    handle_end_(final_error_.ok());
     return;
   }
-  const auto remove_file = [file = file_] {
-    if (file != nullptr) file->remove();
-  };
   if (!is_connection_usable_ || !writes_.empty()) client_.reset();
-  if (final_error_.ok()) {
-    router_.detach(std::move(client_), make_resumption_choice(info_), remove_file);
-  } else {
-    remove_file();
-  }
-}
-
-void GatewayAttachment::start_session(const FileDescriptor& socket, bool is_resumed) {
-  if (file_ == nullptr || file_->get_record().process_id() == 0) return;
-  client_socket_ = identify_client_socket(socket);
-  file_->start_session(client_socket_);
-  if (!is_resumed) registry_->record_return(*file_);
-}
-
-void GatewayAttachment::replace_hidden_socket(ReplayingSocket& socket) {
-  ReplayBuffer& buffer = socket.get_buffer();
-  const bool sends_proxy = file_ != nullptr && file_->get_record().process_id() != 0 &&
-                           client_socket_.inode() == 0 && !buffer.has_output() &&
-                           buffer.get_sent_ahead_size() == 0;
-  if (!sends_proxy) return;
-  buffer.set_session_state(SessionState::ended);  // The next gateway must not continue the output.
-  const ClientSocket proxy = send_proxy_socket(
-      *socket.get_descriptor(), static_cast<char>(nbd::nbd_simple_reply_magic >> 24));
-  socket.shutdown();
-  if (proxy.inode() != 0) file_->save_client_socket(proxy);
-}
-
-// The end of the output follows, after which the next gateway would not learn of this.
-void GatewayAttachment::detach() { try_close_file(); }
-
-bool GatewayAttachment::try_close_file() {
-  if (file_ != nullptr && !is_file_closed_) is_file_closed_ = registry_->try_close_file(*file_);
-  return is_file_closed_.value_or(true);
-}
-
-bool GatewayAttachment::try_prepare_first_write() {
-  if (is_first_write_prepared_ || file_ == nullptr || !final_error_.ok()) return true;
-  if (file_->get_record().awaits_writer() && &registry_->find_writer(*file_) != file_.get())
-    return false;
-  file_->mark_written();
-  return is_first_write_prepared_ = true;
-}
-
-// This connection may be a return, and its own attachment may be newer than a fence. It writes on
-// the writer's, which also does not fence a migration's destination, or else checks that one.
-Task<> GatewayAttachment::prepare_first_write() {
-  while (!try_prepare_first_write()) {
-    const AttachmentFile& writer = registry_->find_writer(*file_);
-    if (registry_->has_recovery_ended() && !can_take_attachment(writer)) {
-      write_refusal_ = co_await check_fence(writer.get_info());
-      if (write_refusal_.ok()) file_->mark_written();
-      is_first_write_prepared_ = true;
-    } else if (!registry_->has_recovery_ended() || !try_take_attachment(writer)) {
-      co_await sleep_for(first_write_poll_interval);
-    }
-  }
-}
-
-// A connection that holds the writer's attachment loses it to this resumption, and resumes it
-// again.
-Task<Status> GatewayAttachment::check_fence(exports::ExportInfo writer) {
-  const Result<nbd::OpenedExport> opened = co_await router_.resume_after_restart(
-      make_resumption_choice(writer),
-      route_.server != nullptr ? route_.server->get_address() : former_address_);
-  if (opened.ok()) co_return Status();
-  const Status status = make_error(
-      opened.status().code(),
-      "this connection may be the return of one that its process has lost; close the process's "
-      "connections to this disk before it opens another, or restart it: {}",
-      std::string(opened.status().message()));
-  spdlog::error("refusing writes of export={} reason=\"{}\"", info_.canonical_name, status);
-  co_return status;
-}
-
-// The owner would skip this connection's writes after others with higher numbers.
-bool GatewayAttachment::can_take_attachment(const AttachmentFile& writer) const {
-  if (info_.allows_multiple_connections || writer.get_record().has_failed()) return false;
-  const GatewayAttachment* const holder = writer.get_holder();
-  // After a start, last_sent includes the stored requests, which may include this write.
-  const uint64_t max_number =
-      replay_buffer_ == nullptr
-          ? number_bounds_->last_sent
-          : std::min(number_bounds_->last_sent, replay_buffer_->get_first_number() - 1);
-  if (holder == nullptr) return writer.get_record().last_sent_number() <= max_number;
-  return writer.get_record().awaits_writer() && holder->final_error_.ok() &&
-         holder->number_bounds_->last_sent <= max_number;
-}
-
-// Returns false while writer is being resumed, closed or detached.
-bool GatewayAttachment::try_take_attachment(const AttachmentFile& writer) {
-  if (auto file = registry_->try_acquire_file(writer)) {
-    exchange_attachment(std::move(file))->mark_retained(/*is_lost=*/false);
-    file_->start_session(client_socket_);
-    return true;
-  }
-  GatewayAttachment* const holder = writer.get_holder();
-  if (holder == nullptr || writer.get_record().is_retained() || !holder->is_connection_usable_)
-    return false;
-  // In this order, a kill never leaves two connections with the attachment that has writes.
-  exchange_attachment(holder->exchange_attachment(file_));
-  holder->file_->start_session(holder->client_socket_);
-  file_->start_session(client_socket_);
-  return true;
-}
-
-std::shared_ptr<AttachmentFile> GatewayAttachment::exchange_attachment(
-    std::shared_ptr<AttachmentFile> file) {
-  tasks_.cancel_all();
-  is_connection_usable_ = false;
-  info_.session_id = file->get_info().session_id;
-  info_.resumption_secret = file->get_info().resumption_secret;
-  // Zero is true of both attachments, wherever a kill interrupts these stores.
-  number_bounds_->last_acknowledged = 0;
-  if (replay_buffer_ != nullptr)
-    replay_buffer_->set_attachment(info_.session_id, info_.resumption_secret);
-  number_bounds_->last_acknowledged = file->get_number_bounds().last_acknowledged;
-  number_bounds_->is_violated |= file->get_number_bounds().is_violated;
-  if (file_->get_holder() == this) file_->set_holder(nullptr);
-  file->set_holder(this);
-  file_.swap(file);
-  tasks_.spawn(maintain_connection());
-  return file;
+  router_.detach(std::move(client_), make_resumption_choice(info_),
+                 std::bind_front(std::move(handle_end_), false));
 }
 
 bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
-  if (is_write && !try_prepare_first_write()) return false;
   if (is_write && floor_ && !floor_->try_skip_refresh()) return false;
   const uint64_t max_size = router_.get_options().front_end.max_connection_bytes;
   return !is_write || pending_payload_size_ == 0 ||
@@ -220,7 +94,6 @@ bool GatewayAttachment::try_admit(bool is_write, uint64_t payload_size) {
 }
 
 Task<Status> GatewayAttachment::admit(bool is_write, uint64_t payload_size) {
-  if (is_write) co_await prepare_first_write();
   if (is_write && floor_) co_await floor_->wait_for_refresh();
   while (!try_admit(is_write, payload_size)) co_await has_completed_write_.wait();
   co_return Status();
@@ -230,7 +103,6 @@ Result<SequenceNumber> GatewayAttachment::submit_write(const exports::WriteReque
   const bool is_replayed = replay_buffer_ != nullptr && replay_buffer_->is_replayed(request.cookie);
   if (is_replayed) VARVE_RETURN_IF_ERROR(replay_buffer_->get_refusal(request.cookie));
   VARVE_RETURN_IF_ERROR(get_write_outcome(final_error_, is_replayed));
-  VARVE_RETURN_IF_ERROR(get_write_outcome(write_refusal_, is_replayed));
   last_write_number_ = replay_buffer_ != nullptr ? request.cookie : last_write_number_ + 1;
   pending_payload_size_ += request.payload.size();
   writes_.push_back({.request = {get_command(request.operation), 0, request.offset, request.length,
@@ -451,12 +323,15 @@ nbd::ExportChoice GatewayAttachment::make_resumption_choice(const exports::Expor
                                                             Duration owner_unresponsive_duration) {
   nbd::ExportChoice choice = make_choice(info.canonical_name);
   choice.extension->owner_unresponsive_duration_ms = owner_unresponsive_duration / 1ms;
-  // As a new attachment, the gateway would apply resent writes a second time, and would fence a
-  // writer that had replaced it. An export without an attachment id is opened again by name.
+  // In a new session, the gateway would apply resent writes a second time, and would fence a
+  // writer that had replaced it. An export without a session id is opened again by name.
   if (info.session_id != SessionId{} && is_rule_enforced("nbd.resume_attachment")) {
     choice.extension->resumed_disk_id = get_value(info.disk_id);
     choice.extension->resumed_session_id = get_value(info.session_id);
     choice.resumption_secret = info.resumption_secret;
+    if (get_value(info.attachment_id) != get_value(info.session_id))
+      choice.join = {.disk_id = get_value(info.disk_id),
+                     .attachment_id = get_value(info.attachment_id)};
   }
   return choice;
 }
@@ -563,11 +438,6 @@ Task<> GatewayAttachment::maintain_connection() {
     Result<nbd::OpenedExport> opened = co_await find_next_connection();
     final_error_ = opened.ok() ? check_resumed_export(opened->info) : opened.status();
     if (final_error_.ok()) {
-      // The replay buffer of an older release does not say whether its client has written.
-      if (file_ != nullptr && !file_->get_record().has_written() &&
-          opened->info.last_request_number.value_or(0) > 0) {
-        file_->mark_written();
-      }
       spdlog::info("resumed export={} address={} resent_count={}", info_.canonical_name,
                    opened->address, pending_request_count_);
       router_.get_metrics().resumption_count.Increment();

@@ -2,37 +2,31 @@
 
 #include <deque>
 
-#include "gateway/attachment_registry.h"
 #include "gateway/client_floor.h"
 #include "gateway/gateway_router.h"
+#include "gateway/origins/client_origin.h"
 #include "gateway/replay_buffer.h"
-#include "gateway/replaying_socket.h"
 #include "nbd/nbd_client.h"
 
 namespace varve::gateway {
 
-// Fails, from then on, if the owner's last applied request number contradicts bounds.
-Status check_request_number(RequestNumberBounds& bounds, const exports::ExportInfo& owner_info);
-
-// One attachment of the cluster, kept across any number of connections to its changing owner.
+// One session of the cluster, kept across any number of connections to its changing owner.
 //
 // Every request is kept until it has a reply, and every write gets the next number. A new
-// connection resumes the same attachment and resends those requests in order; the owner skips the
+// connection resumes the same session and resends those requests in order; the owner skips the
 // writes that it has applied. The numbers also serve as this Attachment's sequence numbers. Once
-// the attachment is fenced or the disk is gone, every request fails. The client's connection stays
-// open, because a client that reconnected would resend its writes as the newest attachment. Thread:
-// the event loop of the router.
+// the session is fenced or the disk is gone, every request fails, and the client's connection stays
+// open. Thread: the event loop of the router.
 class GatewayAttachment : public exports::Attachment {
  public:
   static nbd::ExportChoice make_choice(std::string export_name);
   static nbd::ExportChoice make_resumption_choice(const exports::ExportInfo& info,
                                                   Duration owner_unresponsive_duration = {});
 
-  // Without opened, it resumes the attachment that info describes, which former_address, if not
+  // Without opened, it resumes the session that info describes, which former_address, if not
   // empty, has served last. If final_error is not ok, every request fails with it instead.
-  GatewayAttachment(GatewayRouter& router, exports::ExportInfo info,
-                    std::optional<nbd::OpenedExport> opened = {},
-                    RequestNumberBounds number_bounds = {}, std::string former_address = {},
+  GatewayAttachment(GatewayRouter& router, ClientOrigin origin, exports::ExportInfo info,
+                    std::optional<nbd::OpenedExport> opened = {}, std::string former_address = {},
                     Status final_error = {});
   ~GatewayAttachment() override;
 
@@ -43,25 +37,18 @@ class GatewayAttachment : public exports::Attachment {
     if (route_.server != nullptr) buffer.set_server_address(route_.server->get_address());
   }
 
-  const RequestNumberBounds& get_number_bounds() const { return *number_bounds_; }
-  // file may be null. The attachment keeps it up to date, and removes it after the detachment.
-  void set_file(AttachmentRegistry& registry, std::shared_ptr<AttachmentFile> file) {
-    registry_ = &registry;
-    file_ = std::move(file);
-    if (file_ != nullptr) file_->set_holder(this);
+  const ClientOrigin& get_origin() const { return origin_; }
+  // handle_end is called by the destructor, or with false after the detachment that it starts.
+  void set_end_handler(std::function<void(bool is_suspended)> handle_end) {
+    handle_end_ = std::move(handle_end);
   }
-  // is_resumed means that an earlier gateway has served the connection.
-  void start_session(const FileDescriptor& socket, bool is_resumed);
-  // The session has ended for a reconnection. If sock_diag does not show the client's socket, this
-  // shuts down socket and records a proxy socket instead.
-  void replace_hidden_socket(ReplayingSocket& socket);
   // Orders the writes with those of the other sessions of origin. It precedes the first request.
   void join_floor(ClientFloors& floors, std::string origin) {
     floor_.emplace(floors, std::move(origin), [this] { return read_floor(); });
   }
   // Each probe of the client takes a byte of its next reply, as on TCP.
   void limit_probes() { has_limited_probes_ = true; }
-  // The destructor does not detach a suspended attachment, since its client may reconnect.
+  // The destructor does not detach a suspended session, since its client may reconnect.
   void set_suspended(bool is_suspended) { is_suspended_ = is_suspended; }
 
   const exports::ExportInfo& get_info() const override { return info_; }
@@ -77,8 +64,8 @@ class GatewayAttachment : public exports::Attachment {
   Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(
       uint64_t offset, uint64_t length, size_t max_extent_count) override;
   Task<Status> prefetch(uint64_t offset, uint64_t length) override;
-  void detach() override;
   Task<Status> wait_until_closed() override;
+  void record_tracker_probe() override { ++probe_count_; }
 
  private:
   struct PendingWrite {
@@ -92,16 +79,6 @@ class GatewayAttachment : public exports::Attachment {
     MonotonicTime start_time;
     Future<Result<nbd::NbdReply>> reply;
   };
-
-  // Returns false if the first write needs prepare_first_write.
-  bool try_prepare_first_write();
-  Task<> prepare_first_write();
-  Task<Status> check_fence(exports::ExportInfo writer);
-  bool can_take_attachment(const AttachmentFile& writer) const;
-  bool try_take_attachment(const AttachmentFile& writer);
-  // Returns the former file.
-  std::shared_ptr<AttachmentFile> exchange_attachment(std::shared_ptr<AttachmentFile> file);
-  bool try_close_file();
 
   // These return the current time.
   MonotonicTime add_pending_request();
@@ -133,18 +110,14 @@ class GatewayAttachment : public exports::Attachment {
 
   GatewayRouter& router_;
   Runtime& runtime_;
+  const ClientOrigin origin_;
   exports::ExportInfo info_;
   const std::string former_address_;
   ClientProbe probe_client_;
   bool has_limited_probes_ = false;
   size_t probe_count_ = 0;  // Since the last reply.
   ReplayBuffer* replay_buffer_ = nullptr;
-  AttachmentRegistry* registry_ = nullptr;
-  std::shared_ptr<AttachmentFile> file_;
-  ClientSocket client_socket_;
-  bool is_first_write_prepared_ = false;
-  std::optional<bool> is_file_closed_;  // Set once the client has closed the connection.
-  Status write_refusal_;                // The fence of the process has failed.
+  std::function<void(bool is_suspended)> handle_end_ = [](bool) {};
   Status final_error_;
   bool is_suspended_ = false;
   Future<Status> close_reason_;

@@ -28,6 +28,10 @@ struct GatewayOptions {
   // through that node.
   Duration relay_delay = 1s;
   Duration server_list_refresh_interval = 30s;
+  // A handshake waits this long for other clients of its origin to prove that they are connected.
+  Duration confirmation_timeout = 2s;
+  // How often the gateway checks whether the processes that have lost a connection have exited.
+  Duration exit_poll_interval = 250ms;
   nbd::OwnerWatchOptions owner_watch;
   // Only the quota of each disk bounds the buffers. A request holds its space until the owner
   // replies, so a few rate-limited disks would exhaust any pool that all disks share.

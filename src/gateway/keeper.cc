@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -36,18 +35,17 @@ SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>&
 // Waits for an event, and drops the connections that have ended. It drops none before
 // half_close_delay, and afterwards the half-closed ones too. Without half_close_delay there is a
 // gateway, and a connection stays until that has ended its session, or else the next gateway could
-// not detach it. Returns a readable one of sockets.
-std::optional<int> wait_for_input(const std::vector<int>& sockets,
-                                  std::vector<KeptConnection>& connections,
-                                  std::optional<std::chrono::milliseconds> half_close_delay) {
+// not detach it. Returns whether socket is readable.
+bool wait_for_input(int socket, std::vector<KeptConnection>& connections,
+                    std::optional<std::chrono::milliseconds> half_close_delay) {
   const bool drops_half_closed = half_close_delay && *half_close_delay <= 0ms;
   const bool drops_closed = !half_close_delay || drops_half_closed;
   std::vector<pollfd> entries;
-  entries.reserve(connections.size() + sockets.size());
+  entries.reserve(connections.size() + 1);
   for (const KeptConnection& connection : connections)
     entries.push_back({.fd = drops_closed ? connection.socket->get_number() : -1,
                        .events = static_cast<short>(drops_half_closed ? POLLRDHUP : 0)});
-  for (const int socket : sockets) entries.push_back({.fd = socket, .events = POLLIN});
+  entries.push_back({.fd = socket, .events = POLLIN});
   ::poll(entries.data(), entries.size(),
          drops_closed ? -1 : static_cast<int>(half_close_delay->count()));
   bool has_open_session = false;
@@ -60,28 +58,21 @@ std::optional<int> wait_for_input(const std::vector<int>& sockets,
       has_open_session = true;
     }
   }
-  const std::span<pollfd> socket_entries = std::span(entries).last(sockets.size());
-  if (has_open_session)
-    ::poll(socket_entries.data(), socket_entries.size(), session_poll_interval.count());
+  if (has_open_session) ::poll(&entries.back(), 1, session_poll_interval.count());
   std::erase_if(connections,
                 [](const KeptConnection& connection) { return connection.socket == nullptr; });
-  for (const pollfd& entry : socket_entries) {
-    if (entry.revents != 0) return entry.fd;
-  }
-  return std::nullopt;
+  return entries.back().revents != 0;
 }
 
 }  // namespace
 
 // The next gateway is accepted only after the previous one has ended, so that no two processes use
 // a connection at once.
-Status run_keeper(int listener, int former_listener) {
+Status run_keeper(int listener) {
   if (::listen(listener, SOMAXCONN) != 0) {
     return make_error(StatusCode::kInvalidArgument, "only a gateway starts this command: {}",
                       format_errno(errno));
   }
-  std::vector<int> listeners{listener};
-  if (::listen(former_listener, SOMAXCONN) == 0) listeners.push_back(former_listener);
   std::vector<KeptConnection> connections;
   SharedDescriptor gateway;
   auto half_close_deadline = std::chrono::steady_clock::now();
@@ -91,12 +82,10 @@ Status run_keeper(int listener, int former_listener) {
       half_close_delay = std::chrono::ceil<std::chrono::milliseconds>(
           half_close_deadline - std::chrono::steady_clock::now());
     }
-    const std::optional<int> socket =
-        wait_for_input(gateway != nullptr ? std::vector{gateway->get_number()} : listeners,
-                       connections, half_close_delay);
-    if (!socket) continue;
+    const int socket = gateway != nullptr ? gateway->get_number() : listener;
+    if (!wait_for_input(socket, connections, half_close_delay)) continue;
     if (gateway == nullptr) {
-      gateway = accept_gateway(*socket, connections);
+      gateway = accept_gateway(listener, connections);
     } else if (KeptConnection connection; receive_kept_connection(*gateway, connection)) {
       if (connection.socket != nullptr) connections.push_back(std::move(connection));
     } else if (errno != EMFILE) {

@@ -65,11 +65,11 @@ uint64_t get_socket_cookie(const FileDescriptor& socket) {
 
 }  // namespace
 
-KeeperClient::KeeperClient(UringRuntime& runtime, KeeperNames names,
+KeeperClient::KeeperClient(UringRuntime& runtime, std::string name,
                            ConnectionHandler resume_connection,
                            std::function<void()> end_resumption)
     : runtime_(runtime),
-      names_(std::move(names)),
+      name_(std::move(name)),
       resume_connection_(std::move(resume_connection)),
       end_resumption_(std::move(end_resumption)) {
   tasks_.spawn(maintain_keeper());
@@ -91,40 +91,23 @@ Result<ReplayBuffer*> KeeperClient::keep_connection(nbd::NbdConnection& connecti
 }
 
 Result<SharedDescriptor> KeeperClient::connect_to_keeper() {
-  if (auto keeper = connect_to_name(names_.current); !absl::IsNotFound(keeper.status()))
-    return keeper;
-  // While the lock is held, the former name belongs to the keeper of another mount namespace.
-  SharedDescriptor former_name_lock, former_listener;
-  if (names_.former != names_.current) {
-    former_name_lock = listen_on_name(names_.former + "-lock");
-    if (former_name_lock == nullptr && errno != EADDRINUSE) return make_keeper_error("listen for");
-  }
-  if (former_name_lock != nullptr) {
-    if (auto keeper = connect_to_name(names_.former); !absl::IsNotFound(keeper.status()))
-      return keeper;
-    former_listener = listen_on_name(names_.former);
-    if (former_listener == nullptr) return make_keeper_error("listen for");
-  }
-  const SharedDescriptor listener = listen_on_name(names_.current);
+  if (auto keeper = connect_to_name(name_); !absl::IsNotFound(keeper.status())) return keeper;
+  const SharedDescriptor listener = listen_on_name(name_);
   if (listener == nullptr) return make_keeper_error("listen for");
-  VARVE_ASSIGN_OR_RETURN(SharedDescriptor keeper, connect_to_name(names_.current));
-  VARVE_RETURN_IF_ERROR(start_keeper({listener, former_listener, former_name_lock}));
+  VARVE_ASSIGN_OR_RETURN(SharedDescriptor keeper, connect_to_name(name_));
+  VARVE_RETURN_IF_ERROR(start_keeper(*listener));
   return keeper;
 }
 
 // The keeper gets a session of its own, and none of the files on whose end another process may
 // wait.
-Status KeeperClient::start_keeper(const std::array<SharedDescriptor, 3>& standard_files) {
+Status KeeperClient::start_keeper(const FileDescriptor& listener) {
   std::erase_if(started_pids_, [](pid_t pid) { return ::waitpid(pid, nullptr, WNOHANG) != 0; });
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
-  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (const SharedDescriptor& file = standard_files[number]) {
-      ::posix_spawn_file_actions_adddup2(&actions, file->get_number(), number);
-    } else {
-      ::posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_WRONLY, 0);
-    }
-  }
+  ::posix_spawn_file_actions_adddup2(&actions, listener.get_number(), STDIN_FILENO);
+  for (const int number : {STDOUT_FILENO, STDERR_FILENO})
+    ::posix_spawn_file_actions_addopen(&actions, number, "/dev/null", O_WRONLY, 0);
   ::posix_spawn_file_actions_addclosefrom_np(&actions, STDERR_FILENO + 1);
   posix_spawnattr_t attributes;
   ::posix_spawnattr_init(&attributes);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "gateway/keeper_names.h"
 #include "gateway/keeper_protocol.h"
 #include "gateway/replaying_socket.h"
 
@@ -12,9 +11,9 @@ class KeeperClient {
  public:
   using ConnectionHandler = std::function<void(std::unique_ptr<ReplayingSocket>)>;
 
-  // resume_connection gets the connections of the previous gateway that had the same names, and
+  // resume_connection gets the connections of the previous gateway that had the same name, and
   // end_resumption is called after the last one.
-  KeeperClient(UringRuntime& runtime, KeeperNames names, ConnectionHandler resume_connection,
+  KeeperClient(UringRuntime& runtime, std::string name, ConnectionHandler resume_connection,
                std::function<void()> end_resumption);
 
   // Gives connection, which has just entered the transmission phase, a ReplayingSocket.
@@ -24,7 +23,7 @@ class KeeperClient {
 
  private:
   Result<SharedDescriptor> connect_to_keeper();
-  Status start_keeper(const std::array<SharedDescriptor, 3>& standard_files);
+  Status start_keeper(const FileDescriptor& listener);
   Task<Status> resume_kept_connections(SharedDescriptor keeper);
   Task<> send_connections(SharedDescriptor keeper);
   Task<Status> wait_until_ended(SharedDescriptor keeper);
@@ -34,7 +33,7 @@ class KeeperClient {
   Task<> release_unused_memory();
 
   UringRuntime& runtime_;
-  const KeeperNames names_;
+  const std::string name_;
   const ConnectionHandler resume_connection_;
   const std::function<void()> end_resumption_;
   const std::shared_ptr<Semaphore> blocked_input_budget_ =

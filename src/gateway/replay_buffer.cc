@@ -31,9 +31,6 @@ constexpr std::byte pending_mark{nbd::nbd_request_magic >> 24};
 constexpr std::byte completed_mark{0xfe};
 constexpr std::byte gap_mark{0xff};  // No request; the cookie is the number of the next one.
 
-// Bounds the marks in an older gateway's buffer, so that no forged one makes the numbers wrap.
-constexpr uint64_t max_marked_number = uint64_t{1} << 62;
-
 Status make_memory_error() {
   return make_error(StatusCode::kUnavailable, "cannot create shared memory for a connection: {}",
                     format_errno(errno));
@@ -67,13 +64,13 @@ struct ReplayBuffer::Header {
   bool has_structured_replies = false;
   bool has_allocation_context = false;
   std::array<char, nbd::nbd_max_string_size + 1> canonical_name{};
-  RequestNumberBounds number_bounds;  // Older gateways do not update it.
-  // Only requests below it can have a mark; other bytes are a client's unchecked input. Older
-  // gateways do not update it, which shows once it is below first_number.
+  RequestNumberBounds number_bounds;
+  // Only requests below it can have a mark; other bytes are a client's unchecked input.
   uint64_t first_unparsed_number = 0;
-  std::array<char, 512> server_address{};  // A hint, which older gateways do not update.
+  std::array<char, 512> server_address{};  // A hint.
   uint64_t resumption_secret = 0;
-  SessionState session_state = SessionState::unknown;
+  SessionState session_state = SessionState::open;
+  AttachmentId joined_attachment_id{};  // Zero from cluster version 2, which has no joins.
 };
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
@@ -91,7 +88,8 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::Export
                           .allows_multiple_connections = info.allows_multiple_connections,
                           .has_structured_replies = choice.has_structured_replies,
                           .has_allocation_context = choice.has_allocation_context,
-                          .resumption_secret = info.resumption_secret};
+                          .resumption_secret = info.resumption_secret,
+                          .joined_attachment_id = info.attachment_id};
   info.canonical_name.copy(header.canonical_name.data(), nbd::nbd_max_string_size);
   copy_bytes(early_input, buffer->input_);
   buffer->get_state().input_end = early_input.size();
@@ -110,9 +108,7 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::reopen(SharedDescriptor memo
     return absl::FailedPreconditionError("it was sending an oversized payload");
   buffer->mark_completed_requests();
   buffer->next_number_ = state.first_number;
-  const uint64_t first_unparsed_number = buffer->header_->first_unparsed_number;
-  buffer->first_unmarked_number_ =
-      first_unparsed_number < state.first_number ? max_marked_number : first_unparsed_number;
+  buffer->first_unmarked_number_ = buffer->header_->first_unparsed_number;
   buffer->taken_offset_ = buffer->next_request_offset_ = state.input_begin;
   buffer->replayed_end_ = buffer->get_input_end();
   buffer->header_->number_bounds.last_sent = buffer->find_last_received_number();
@@ -143,7 +139,11 @@ ReplayBuffer::ReplayBuffer(SharedDescriptor memory_file, std::byte* memory)
 ReplayBuffer::~ReplayBuffer() { ::munmap(header_, memory_size); }
 
 exports::ExportInfo ReplayBuffer::get_info() const {
+  const AttachmentId joined_id = header_->joined_attachment_id;
   return {.disk_id = header_->disk_id,
+          .attachment_id = joined_id != AttachmentId{}
+                               ? joined_id
+                               : AttachmentId{get_value(header_->session_id)},
           .session_id = header_->session_id,
           .size_bytes = header_->size_bytes,
           .is_read_only = header_->is_read_only,
@@ -156,7 +156,7 @@ SessionState ReplayBuffer::read_session_state(const FileDescriptor& memory_file)
   SessionState state{};
   const ssize_t size =
       ::pread(memory_file.get_number(), &state, sizeof(state), offsetof(Header, session_state));
-  return size == sizeof(state) ? state : SessionState::unknown;
+  return size == sizeof(state) ? state : SessionState::ended;
 }
 
 void ReplayBuffer::set_session_state(SessionState state) { header_->session_state = state; }
@@ -227,41 +227,16 @@ uint64_t ReplayBuffer::find_last_received_number() const {
   return next_number - 1;
 }
 
-bool ReplayBuffer::has_whole_write() const {
-  for (uint64_t offset = get_state().input_begin;
-       offset + request_header_size <= get_input_end();) {
-    const nbd::NbdRequestHeader& header = get_request_header(offset);
-    offset += request_header_size + get_payload_size(header);
-    if (is_write_command(nbd::NbdCommand{header.command.value()}) && offset <= get_input_end())
-      return true;
-  }
-  return false;
-}
-
-void ReplayBuffer::set_attachment(SessionId session_id, uint64_t resumption_secret) {
-  header_->session_id = session_id;
-  header_->resumption_secret = resumption_secret;
+// A kill between the stores leaves the former session id, for which the next gateway joins again.
+void ReplayBuffer::replace_session(const exports::ExportInfo& info) {
+  header_->number_bounds.last_acknowledged = 0;
+  header_->joined_attachment_id = info.attachment_id;
+  header_->resumption_secret = info.resumption_secret;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  header_->session_id = info.session_id;
 }
 
 RequestNumberBounds& ReplayBuffer::get_number_bounds() { return header_->number_bounds; }
-
-void ReplayBuffer::continue_numbers(const RequestNumberBounds& bounds) {
-  header_->number_bounds = bounds;
-  header_->first_unparsed_number = next_number_ = get_state().first_number = bounds.last_sent + 1;
-}
-
-// A kill between the stores leaves the state of an older gateway's buffer.
-void ReplayBuffer::raise_numbers(uint64_t number_floor) {
-  if (header_->number_bounds.last_sent >= number_floor || has_whole_write()) return;
-  const uint64_t increment = number_floor + 1 - next_number_;
-  get_state().first_number = next_number_ += increment;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  if (first_unmarked_number_ != max_marked_number)
-    header_->first_unparsed_number = first_unmarked_number_ += increment;
-  header_->number_bounds.last_sent = find_last_received_number();
-}
-
-uint64_t ReplayBuffer::get_first_number() const { return get_state().first_number; }
 
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
 

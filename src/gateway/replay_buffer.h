@@ -18,9 +18,8 @@ struct RequestNumberBounds {
 
 // Whether the gateway that last had a connection has ended its session.
 enum class SessionState : uint8_t {
-  unknown,  // That gateway is of an older release.
-  open,
-  ended,
+  open = 1,
+  ended = 2,
 };
 
 // Lies between a client's socket and its NbdSession, and keeps the pending requests and the unsent
@@ -42,8 +41,8 @@ class ReplayBuffer {
 
   const SharedDescriptor& get_memory_file() const { return memory_file_; }
   exports::ExportInfo get_info() const;
-  // The connection continues as another attachment of the same disk.
-  void set_attachment(SessionId session_id, uint64_t resumption_secret);
+  // The connection continues as a new session of the same disk.
+  void replace_session(const exports::ExportInfo& info);
   nbd::ExportChoice get_choice() const;
   // Does not map memory_file.
   static SessionState read_session_state(const FileDescriptor& memory_file);
@@ -85,13 +84,6 @@ class ReplayBuffer {
   Status get_refusal(uint64_t number);
   // The caller updates them in place. Each field takes effect by one store.
   RequestNumberBounds& get_number_bounds();
-  // Numbers the requests after those of an earlier connection. Precondition: none is parsed yet.
-  void continue_numbers(const RequestNumberBounds& bounds);
-  // Numbers the stored and later requests above number_floor, unless one is a whole write, which
-  // may have been forwarded. Precondition: this process has parsed none yet.
-  void raise_numbers(uint64_t number_floor);
-  // No stored or later request has a lower number.
-  uint64_t get_first_number() const;
 
   void end_usage_period();
   // Frees a small part of the memory that neither this usage period nor the previous one has used.
@@ -121,7 +113,6 @@ class ReplayBuffer {
   nbd::NbdRequestHeader& get_request_header(uint64_t offset) const;
   Request* find_pending_request(uint64_t number);
   uint64_t find_last_received_number() const;
-  bool has_whole_write() const;
   nbd::NbdRequestHeader make_numbered_header(const Request& request) const;
 
   // These return false if they need more input.

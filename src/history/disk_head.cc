@@ -4,10 +4,13 @@ namespace varve::history {
 namespace {
 
 // Precedes each of the optional fields that end a head, from cluster version 3 on.
-enum class FieldTag : uint64_t { last_unordered_timestamp = 2 };
+enum class FieldTag : uint64_t { fence_session_id = 1, last_unordered_timestamp = 2 };
 
 void read_optional_field(ByteReader& reader, DiskHead& head) {
   switch (FieldTag{reader.read_varint()}) {
+    case FieldTag::fence_session_id:
+      head.attachments.fence.session_id = SessionId{reader.read_varint()};
+      return;
     case FieldTag::last_unordered_timestamp:
       head.last_unordered_timestamp = read_time(reader);
       return;
@@ -49,7 +52,8 @@ Result<DiskHead> DiskHead::decode(ByteSpan bytes) {
   head.size_bytes = reader.read_varint();
   head.set_last_position(read_position(reader));
   head.set_oldest_position(read_position(reader));
-  head.attachments.oldest_writable = SessionId{reader.read_varint()};
+  const uint64_t fence_id = reader.read_varint();
+  head.attachments.fence = {AttachmentId{fence_id}, SessionId{fence_id}};
   for (size_t count = read_list_length(reader, 2); count > 0; --count) {
     const SessionId id{reader.read_varint()};
     head.attachments.last_request_numbers[id] = reader.read_varint();
@@ -74,7 +78,7 @@ Buffer DiskHead::encode() const {
   writer.write_varint(size_bytes);
   write_position(writer, get_last_position());
   write_position(writer, get_oldest_position());
-  writer.write_varint(get_value(attachments.oldest_writable));
+  writer.write_varint(get_value(attachments.fence.attachment_id));
   writer.write_varint(attachments.last_request_numbers.size());
   for (const auto& [id, request_number] : attachments.last_request_numbers) {
     writer.write_varint(get_value(id));
@@ -87,6 +91,10 @@ Buffer DiskHead::encode() const {
   writer.write_varint(open_update_count);
   write_duration(writer, open_uptime);
   open_interval.write(writer);
+  if (attachments.fence.is_joined()) {
+    writer.write_varint(get_value(FieldTag::fence_session_id));
+    writer.write_varint(get_value(attachments.fence.session_id));
+  }
   if (last_unordered_timestamp) {
     writer.write_varint(get_value(FieldTag::last_unordered_timestamp));
     write_time(writer, *last_unordered_timestamp);

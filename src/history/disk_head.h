@@ -9,10 +9,18 @@
 
 namespace varve::history {
 
-// What a new owner needs in order to fence old attachments and to apply requests exactly once.
+// Orders the sessions of a disk: by attachment, and then by age.
+struct SessionRank {
+  AttachmentId attachment_id{};
+  SessionId session_id{};
+
+  bool is_joined() const { return get_value(attachment_id) != get_value(session_id); }
+  auto operator<=>(const SessionRank&) const = default;
+};
+
+// What a new owner needs in order to fence old sessions and to apply requests exactly once.
 struct AttachmentState {
-  // Attachments below this one may not write.
-  SessionId oldest_writable{};
+  SessionRank fence;  // Sessions below this rank may not write.
   // The last applied request number of each writer that is neither fenced nor detached; zero if it
   // does not number its requests.
   std::map<SessionId, uint64_t> last_request_numbers;

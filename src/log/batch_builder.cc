@@ -15,14 +15,18 @@ BatchBuilder::BatchBuilder(StreamId stream_id, const StreamOptions& options)
       chunk_size_(options.arena_chunk_size) {}
 
 AppendedEntry BatchBuilder::append(const EntryHeader& header, ByteSpan payload, ChecksumKey key) {
-  const uint64_t entry_size = sizeof(EntryRecord) + payload.size();
+  const bool has_join = header.joined_attachment_id != AttachmentId{};
+  const size_t record_count = has_join ? 2 : 1;
+  const uint64_t entry_size = record_count * sizeof(EntryRecord) + payload.size();
   if (batches_.empty() || batches_.back().size + entry_size > max_batch_size_ ||
-      batches_.back().records.size() == max_batch_entry_count || batches_.back().key != key) {
+      batches_.back().records.size() + record_count > max_batch_entry_count ||
+      batches_.back().key != key) {
     attach_arena_bytes();
     batches_.push_back({.key = key});
   }
   Buffer copy = copy_payload(payload);
   batches_.back().records.push_back(encode_entry(header, copy, key));
+  if (has_join) batches_.back().records.push_back(encode_join(header, key));
   batches_.back().size += entry_size;
   return {get_next(oldest_batch_number_, batches_.size() - 1), std::move(copy)};
 }

@@ -98,6 +98,15 @@ EntryHeader decode_entry(const EntryRecord& record) {
           .has_floor = (record.flags & EntryRecord::floor_flag) != 0};
 }
 
+EntryRecord encode_join(const EntryHeader& header, ChecksumKey key) {
+  EntryRecord record = encode_entry({.disk_id = header.disk_id,
+                                     .operation = Operation::trim,
+                                     .offset = get_value(header.joined_attachment_id)},
+                                    {}, key);
+  record.flags |= EntryRecord::join_flag;
+  return record;
+}
+
 void write_batch_header(BatchHeader header, const Buffer& bytes) {
   copy_bytes(get_object_bytes(header), bytes.data());
   header.checksum = compute_prefix_checksum(ByteSpan(bytes).first(header.get_prefix_size()));

@@ -39,6 +39,8 @@ struct EntryRecord {
   static constexpr uint8_t reference_flag = 1;
   static constexpr uint8_t keyed_checksum_flag = 2;
   static constexpr uint8_t floor_flag = 8;
+  // The record is no entry. Its offset is the joined_attachment_id of the record before it.
+  static constexpr uint8_t join_flag = 4;
 
   DiskId disk_id{};
   SequenceNumber sequence{};
@@ -85,6 +87,8 @@ ChecksumKey get_checksum_key(ByteSpan bytes);
 // The payload of a write without a reference is compressed if it is shorter than header.length.
 EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKey key);
 EntryHeader decode_entry(const EntryRecord& record);
+// Returns the record that follows the one of header if that has a joined_attachment_id.
+EntryRecord encode_join(const EntryHeader& header, ChecksumKey key);
 
 // Writes header, with its checksum, before the rest of the prefix that bytes already has.
 void write_batch_header(BatchHeader header, const Buffer& bytes);

@@ -19,6 +19,9 @@ struct EntryHeader {
   SequenceNumber sequence{};
   WallTime timestamp;
   SessionId session_id{};
+  // Zero, except in the entry with which a session that has joined an older attachment raises the
+  // fence. Needs cluster version 3.
+  AttachmentId joined_attachment_id{};
   uint64_t request_number = 0;  // Zero unless the client numbers its requests.
   uint64_t offset = 0;
   uint32_t length = 0;

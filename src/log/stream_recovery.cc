@@ -74,6 +74,14 @@ RecoveredEntry decode_indexed_entry(const IndexedEntry& entry) {
                                .compressed_block_count = compressed_block_count}};
 }
 
+void add_recovered_entry(std::vector<RecoveredEntry>& disk_entries, const IndexedEntry& entry) {
+  if ((entry.record.flags & EntryRecord::join_flag) == 0) {
+    disk_entries.push_back(decode_indexed_entry(entry));
+  } else if (!disk_entries.empty()) {
+    disk_entries.back().header.joined_attachment_id = AttachmentId{entry.record.offset};
+  }
+}
+
 // Verifies the stored form of a payload, and decompresses it.
 Result<Buffer> unpack_payload(Buffer payload, const PayloadLocation& location,
                               ChecksumKey stream_key) {
@@ -178,7 +186,7 @@ Task<> RecoveredStream::serve_entry_requests() {
     for (size_t index = 0; entries.ok() && index < entries->size(); ++index) {
       if (index % entries_per_slice == 0) co_await yield_if_due(Priority::client);
       const IndexedEntry& entry = (*entries)[index];
-      disk_entries[entry.record.disk_id].push_back(decode_indexed_entry(entry));
+      add_recovered_entry(disk_entries[entry.record.disk_id], entry);
     }
     for (const auto& [disk_id, result] : requests) {
       result.set_value(entries.ok() ? EntryList(std::move(disk_entries[disk_id]))

@@ -23,10 +23,16 @@ std::vector<std::pair<NbdOption, Buffer>> encode_choice(const ExportChoice& choi
   if (choice.extension) {
     options.emplace_back(NbdOption::varve_attach,
                          Buffer::copy_from(get_object_bytes(*choice.extension)));
-  }
-  if (choice.resumption_secret) {
     options.emplace_back(NbdOption::varve_resumption_secret,
-                         Buffer::copy_from(get_object_bytes(Big64(*choice.resumption_secret))));
+                         Buffer::copy_from(get_object_bytes(Big64(choice.resumption_secret))));
+  }
+  if (choice.join)
+    options.emplace_back(NbdOption::varve_join, Buffer::copy_from(get_object_bytes(*choice.join)));
+  if (choice.origin) {
+    ByteWriter writer;
+    writer.write(Big32(choice.origin->flags));
+    write_sized_string(writer, choice.origin->client_name);
+    options.emplace_back(NbdOption::varve_origin, writer.to_buffer());
   }
   if (choice.has_structured_replies) options.emplace_back(NbdOption::structured_reply, Buffer());
   if (choice.has_structured_replies && choice.has_allocation_context) {
@@ -50,6 +56,9 @@ Result<exports::ExportInfo> decode_export_info(std::string export_name,
       const auto ids = reader.read<NbdSessionIds>();
       info.disk_id = DiskId{ids.disk_id.value()};
       info.session_id = SessionId{ids.session_id.value()};
+      info.attachment_id = AttachmentId{ids.session_id.value()};
+    } else if (type == NbdOptionReply::varve_joined_attachment) {
+      info.attachment_id = AttachmentId{reader.read<Big64>().value()};
     } else if (type == NbdOptionReply::varve_last_request_number) {
       info.last_request_number = reader.read<Big64>().value();
     } else if (type == NbdOptionReply::varve_resumption_secret) {
@@ -90,10 +99,8 @@ Task<Result<ClientHandshake>> ClientHandshake::connect(Runtime& runtime, std::st
     if (!status.ok()) co_return make_error(StatusCode::kUnauthenticated, "STARTTLS: {}", status);
   }
   if (!cluster_id.empty()) {
-    const auto replies = co_await handshake.exchange_option(
-        NbdOption::varve_identify, Buffer::copy_from(to_bytes(cluster_id)));
-    // An older server does not know the option.
-    if (!absl::IsUnimplemented(replies.status())) VARVE_CO_RETURN_IF_ERROR(replies.status());
+    VARVE_CO_RETURN_IF_ERROR(co_await handshake.exchange_option(
+        NbdOption::varve_identify, Buffer::copy_from(to_bytes(cluster_id))));
   }
   co_return handshake;
 }
@@ -176,9 +183,8 @@ Task<Result<OpenResult>> ClientHandshake::enter_transmission(ExportChoice choice
   for (const auto& [option, data] : options) {
     Result<std::vector<Reply>> result =
         co_await (is_multiplexed() ? receive_replies(option) : exchange_option(option, data));
-    // An older server does not know the option.
-    if (option == NbdOption::varve_resumption_secret && absl::IsUnimplemented(result.status()))
-      continue;
+    // A server that does not know the option records no origin.
+    if (option == NbdOption::varve_origin && absl::IsUnimplemented(result.status())) continue;
     VARVE_CO_ASSIGN_OR_RETURN(replies, std::move(result));
   }
   if (choice.extension && !replies.empty()) {
@@ -215,8 +221,8 @@ Task<Result<exports::ExportInfo>> ClientHandshake::describe_export(std::string e
   co_return decode_export_info(std::move(export_name), replies);
 }
 
-Task<Result<std::vector<std::string>>> ClientHandshake::list_names(NbdOption option) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto replies, co_await exchange_option(option));
+Task<Result<std::vector<std::string>>> ClientHandshake::list_names(NbdOption option, Buffer data) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto replies, co_await exchange_option(option, std::move(data)));
   std::vector<std::string> names;
   for (const Reply& reply : replies) {
     ByteReader reader(reply.data);
@@ -234,6 +240,14 @@ Task<Result<std::vector<std::string>>> ClientHandshake::list_exports() {
 
 Task<Result<std::vector<std::string>>> ClientHandshake::list_servers() {
   return list_names(NbdOption::varve_list_servers);
+}
+
+Task<Result<std::vector<std::string>>> ClientHandshake::unblock_origins(std::string disk_name,
+                                                                        std::string origin) {
+  ByteWriter writer;
+  write_sized_string(writer, disk_name);
+  write_sized_string(writer, origin);
+  return list_names(NbdOption::varve_unblock, writer.to_buffer());
 }
 
 Task<Status> ClientHandshake::ping_server() {

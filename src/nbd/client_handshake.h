@@ -13,13 +13,23 @@
 
 namespace varve::nbd {
 
+// The data of NbdOption::varve_origin. Only a node's credential may set the name.
+struct OriginOption {
+  uint32_t flags = 0;
+  std::string client_name;
+};
+
 // What a client has negotiated for the transmission phase.
 struct ExportChoice {
   std::string export_name;
   bool has_structured_replies = true;
   bool has_allocation_context = true;
   std::optional<NbdAttachOption> extension;
-  std::optional<uint64_t> resumption_secret;  // Zero asks for that of a new attachment.
+  // Both modify extension.
+  uint64_t resumption_secret = 0;
+  std::optional<NbdJoinOption> join;
+  // A client with neither this nor extension may return.
+  std::optional<OriginOption> origin;
 
   bool has_extension_flag(uint32_t flag) const {
     return extension && (extension->flags & flag) != 0;
@@ -45,7 +55,7 @@ using OpenResult = std::variant<OpenedExport, Redirect>;
 
 // The client side of the option phase. Nothing here has a timeout. Errors:
 //   kNotFound          the export does not exist
-//   kPermissionDenied  the credential does not grant it, or the resumed attachment is fenced
+//   kPermissionDenied  the credential does not grant it, or the attachment is revoked
 //   kUnauthenticated   the two sides disagree about TLS, or a certificate was rejected
 //   kUnavailable       the connection failed, or the server cannot respond now
 class ClientHandshake {
@@ -76,6 +86,9 @@ class ClientHandshake {
   Task<Result<std::vector<std::string>>> list_exports();
   Task<Result<std::vector<std::string>>> list_servers();
   Task<Status> ping_server();
+  // Has a gateway delete its records of revoked attachments; an empty origin selects all. Returns
+  // the origin of each.
+  Task<Result<std::vector<std::string>>> unblock_origins(std::string disk_name, std::string origin);
 
   struct Reply {
     NbdOptionReply type = NbdOptionReply::ack;
@@ -91,7 +104,7 @@ class ClientHandshake {
   Task<Status> start_tls(const rpc::TlsContext& tls);
   Task<Status> send_option(NbdOption option, ByteSpan data);
   Task<Result<std::vector<Reply>>> receive_replies(NbdOption option);
-  Task<Result<std::vector<std::string>>> list_names(NbdOption option);
+  Task<Result<std::vector<std::string>>> list_names(NbdOption option, Buffer data = {});
 
   Channel* channel_ = nullptr;
   NbdConnection connection_;

@@ -1,12 +1,9 @@
 #include "nbd/export_access.h"
 
-#include <absl/strings/match.h>
+#include "exports/attachment_name.h"
 
 namespace varve::nbd {
 namespace {
-
-// Gateways of other releases match this text.
-constexpr const char* grant_refusal_text = "is not granted disk=";
 
 // The protocol has one error for every export that cannot be opened by its name.
 Status translate_provider_error(const Status& status) {
@@ -22,13 +19,9 @@ Result<T> translate_grant_error(Result<T> result) {
 
 }  // namespace
 
-bool is_grant_refusal(const Status& status) {
-  return absl::IsPermissionDenied(status) &&
-         absl::StrContains(status.message(), grant_refusal_text);
-}
-
+// Gateways of cluster version 2 match this text.
 Status ExportAccess::make_refusal(std::string_view disk_name) const {
-  return make_error(StatusCode::kPermissionDenied, "client={} {}{}", peer_.name, grant_refusal_text,
+  return make_error(StatusCode::kPermissionDenied, "client={} is not granted disk={}", peer_.name,
                     disk_name);
 }
 
@@ -36,6 +29,11 @@ Task<Result<DiskId>> ExportAccess::authorize_request(exports::AttachRequest requ
   if (peer_.role != rpc::PeerRole::client) co_return DiskId{};
   const std::string disk_name = request.export_name.substr(0, request.export_name.find('@'));
   if (thread_.grants == nullptr) co_return make_refusal(disk_name);
+  if (request.resumed_disk_id == DiskId{} && exports::AttachmentName::has_attachment(disk_name)) {
+    const Result<exports::AttachmentName> name = exports::AttachmentName::parse(disk_name);
+    if (!name.ok()) co_return translate_provider_error(name.status());
+    request.resumed_disk_id = name->disk_id;
+  }
   if (request.resumed_disk_id != DiskId{}) {
     VARVE_CO_ASSIGN_OR_RETURN(const bool is_granted,
                               translate_grant_error(co_await thread_.grants->may_resume(

@@ -29,8 +29,4 @@ class ExportAccess {
   const rpc::PeerIdentity& peer_;
 };
 
-// Returns whether status, also from a server, is the kPermissionDenied of a missing grant. Only its
-// message distinguishes it from that of an expired credential.
-bool is_grant_refusal(const Status& status);
-
 }  // namespace varve::nbd

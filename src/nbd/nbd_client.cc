@@ -18,7 +18,8 @@ Task<Result<std::unique_ptr<NbdClient>>> NbdClient::connect(Runtime& runtime, st
   VARVE_CO_ASSIGN_OR_RETURN(OpenResult result,
                             co_await ClientHandshake::open_export(
                                 runtime, std::move(address), tls,
-                                {.export_name = std::move(export_name)}, std::move(cluster_id)));
+                                {.export_name = std::move(export_name), .origin = OriginOption{}},
+                                std::move(cluster_id)));
   co_return std::make_unique<NbdClient>(std::get<OpenedExport>(std::move(result)));
 }
 

@@ -25,6 +25,8 @@ struct NbdServerOptions {
   Duration handshake_timeout = 10s;
   // The time that one option may wait for the cluster, for example through a takeover.
   Duration attach_timeout = 60s;
+  // After NBD_CMD_DISC, the server closes once its origin's record shows that, or after this long.
+  Duration disconnect_timeout = 5s;
 
   // A connection is not read while it has this many pending requests or bytes of reads.
   size_t max_connection_requests = 1024;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
+#include "exports/attachment_name.h"
 #include "nbd/export_access.h"
 #include "nbd/multiplexed_connection.h"
 #include "nbd/nbd_session.h"
@@ -27,16 +28,41 @@ struct Client {
 using Route =
     std::variant<std::unique_ptr<exports::Attachment>, exports::LocalOwner, OpenedExport, Redirect>;
 
-exports::AttachRequest make_attach_request(const ExportChoice& choice) {
+exports::AttachRequest make_attach_request(const ExportChoice& choice,
+                                           const rpc::PeerIdentity& peer) {
   const NbdAttachOption extension = choice.extension.value_or(NbdAttachOption{});
   const bool is_resumable = choice.has_extension_flag(nbd_attach_flag_numbered);
-  return {.export_name = choice.export_name,
-          .is_resumable = is_resumable,
-          .resumed_disk_id = DiskId{extension.resumed_disk_id.value()},
-          .resumed_session_id = SessionId{extension.resumed_session_id.value()},
-          // Only an older gateway resumes without a secret.
-          .resumption_secret = is_resumable ? choice.resumption_secret : 0,
-          .owner_unresponsive_duration = extension.owner_unresponsive_duration_ms.value() * 1ms};
+  exports::AttachRequest request{
+      .export_name = choice.export_name,
+      .is_resumable = is_resumable,
+      .resumed_disk_id = DiskId{extension.resumed_disk_id.value()},
+      .resumed_session_id = SessionId{extension.resumed_session_id.value()},
+      .resumption_secret = choice.resumption_secret,
+      .owner_unresponsive_duration = extension.owner_unresponsive_duration_ms.value() * 1ms,
+      .may_return = !choice.extension,
+      .is_client_restricted = peer.role == rpc::PeerRole::client,
+      .client_name = peer.name};
+  if (choice.join) {
+    request.resumed_disk_id = DiskId{choice.join->disk_id.value()};
+    request.joined_attachment_id = AttachmentId{choice.join->attachment_id.value()};
+  }
+  if (!choice.origin) return request;
+  request.may_return = (choice.origin->flags & nbd_origin_flag_may_return) != 0 && !is_resumable;
+  if (peer.role == rpc::PeerRole::node) {
+    request.is_client_restricted = (choice.origin->flags & nbd_origin_flag_restricted) != 0;
+    request.client_name = choice.origin->client_name;
+  }
+  return request;
+}
+
+// The owner is asked to redirect, never to relay again, so relays cannot form a loop.
+ExportChoice make_relayed_choice(ExportChoice choice, const exports::AttachRequest& request) {
+  if (!choice.extension) choice.extension.emplace();
+  choice.extension->flags &= ~nbd_attach_flag_relay;
+  choice.origin = {.flags = (request.may_return ? nbd_origin_flag_may_return : 0) |
+                            (request.is_client_restricted ? nbd_origin_flag_restricted : 0),
+                   .client_name = request.client_name};
+  return choice;
 }
 
 // Its gateway may not resume a revoked attachment to detach it, so a past state would stay pinned.
@@ -156,6 +182,7 @@ class NbdServer::Worker {
     }
     exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
     VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(attachment.get_info()));
+    if (exports::TrackedSession* tracker = attachment.get_tracker()) tracker->record_reply();
     if (thread_.run_session)
       co_return co_await thread_.run_session(handshake.get_connection(), handshake.get_choice(),
                                              attachment);
@@ -193,13 +220,11 @@ class NbdServer::Worker {
   Task<Result<Route>> find_route_in_time(ServerHandshake& handshake) {
     const ExportChoice& choice = handshake.get_choice();
     const MonotonicTime deadline = handshake.get_choice_time() + options_.attach_timeout;
-    exports::AttachRequest request = make_attach_request(choice);
+    exports::AttachRequest request = make_attach_request(choice, handshake.get_peer());
     if (const ChannelOrigin* origin = handshake.get_channel_origin())
       request.gateway_id = origin->gateway_id;
-    request.client_name = handshake.get_peer().name;
     // A gateway's connection outlasts the TLS handshake that checked its certificate.
-    if (request.resumed_session_id == SessionId{} &&
-        handshake.get_peer().role != rpc::PeerRole::node &&
+    if (request.resumed_disk_id == DiskId{} && handshake.get_peer().role != rpc::PeerRole::node &&
         thread_.runtime.get_wall_time() > handshake.get_credential_expiry_time()) {
       co_return make_error(StatusCode::kPermissionDenied, "the credential of name={} has expired",
                            request.client_name);
@@ -219,6 +244,12 @@ class NbdServer::Worker {
 
   // Updates request.owner_unresponsive_duration for the next attempt.
   Task<Result<Route>> find_route(ServerHandshake& handshake, exports::AttachRequest& request) {
+    // A gateway of cluster version 2 would lose the session at its first resumption.
+    if (request.is_resumable && !handshake.get_choice().origin &&
+        exports::AttachmentName::has_attachment(request.export_name)) {
+      co_return absl::PermissionDeniedError(
+          "a named attachment needs a newer gateway; restart this one with the current release");
+    }
     const ExportAccess access(thread_, handshake.get_peer());
     VARVE_CO_ASSIGN_OR_RETURN(request.authorized_disk_id,
                               co_await access.authorize_request(request));
@@ -236,7 +267,8 @@ class NbdServer::Worker {
     if (choice.extension && !choice.has_extension_flag(nbd_attach_flag_relay)) {
       co_return Redirect{.owner_address = address};
     }
-    Result<OpenedExport> opened = co_await connect_to_owner(address, choice);
+    Result<OpenedExport> opened =
+        co_await connect_to_owner(address, make_relayed_choice(choice, request));
     request.owner_unresponsive_duration = owners_.get_server(address).get_unresponsive_duration();
     VARVE_CO_RETURN_IF_ERROR(opened.status());
     // The owner has resolved the name again, for this node's credential.
@@ -245,10 +277,7 @@ class NbdServer::Worker {
     co_return *std::move(opened);
   }
 
-  // The owner is asked to redirect, never to relay again, so relays cannot form a loop.
   Task<Result<OpenedExport>> connect_to_owner(std::string address, ExportChoice choice) {
-    if (!choice.extension) choice.extension.emplace();
-    choice.extension->flags &= ~nbd_attach_flag_relay;
     RemoteServer& owner = owners_.get_server(address);
     VARVE_CO_ASSIGN_OR_RETURN(OpenResult result,
                               co_await owner.run_while_responsive(options_.relay.stall_timeout,

@@ -17,6 +17,8 @@ constexpr uint64_t min_query_size = block_size;
 constexpr uint64_t max_cache_size = 8 * mebibyte;
 // Well below the stall after which a gateway opens a read-only export on another node.
 constexpr Duration progress_report_interval = 500ms;
+// Writes need the other two bytes of a reply's magic number for their own probes.
+constexpr size_t max_tracker_probe_count = 2;
 
 NbdCommand get_command(const NbdRequestHeader& request) {
   return NbdCommand{request.command.value()};
@@ -34,14 +36,16 @@ uint32_t get_transfer_size(const NbdRequestHeader& request) {
 }
 
 // A Unix socket shows its peer's close without any traffic.
-bool does_probe_need_output(const exports::ExportInfo& info, const Socket& socket) {
-  return !info.is_read_only && !socket.get_peer_address().starts_with(unix_peer_prefix);
+bool does_probe_need_output(const Socket& socket) {
+  return !socket.get_peer_address().starts_with(unix_peer_prefix);
 }
 
-// An older gateway may have sent bytes ahead on any connection to a shared disk.
-bool can_send_ahead(const exports::ExportInfo& info, const Socket& socket) {
-  return does_probe_need_output(info, socket) ||
-         (info.allows_multiple_connections && !info.is_read_only);
+// A gateway of an older release may have sent bytes ahead on a kept connection to a shared disk.
+bool can_send_ahead(const exports::Attachment& attachment, const Socket& socket) {
+  const exports::ExportInfo& info = attachment.get_info();
+  if (info.is_read_only)
+    return does_probe_need_output(socket) && attachment.get_tracker() != nullptr;
+  return does_probe_need_output(socket) || info.allows_multiple_connections;
 }
 
 // The bytes that a request loads or adds to the history, where a partial block takes a whole one.
@@ -83,7 +87,7 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
       has_numbered_writes_(choice_.has_extension_flag(nbd_attach_flag_numbered)),
       output_(connection.get_socket()),
       replies_(output_, choice_.has_structured_replies,
-               can_send_ahead(attachment.get_info(), connection.get_socket())) {
+               can_send_ahead(attachment, connection.get_socket())) {
   attachment.set_client_probe([this] { return probe_client(); });
   if (channel_ != nullptr)
     channel_->set_input_handler([this](ByteSpan bytes) { return start_whole_requests(bytes); });
@@ -97,6 +101,9 @@ Task<Status> NbdSession::run() {
   close_reason_.spawn(attachment_.wait_until_closed());
   // Only a relay watches the grant of its client, and it reports a revocation by closing.
   if (channel_ != nullptr) close_reason_.spawn(channel_->wait_until_closed());
+  if (exports::TrackedSession* tracker = attachment_.get_tracker())
+    close_reason_.spawn(
+        tracker->serve_confirmations([this] { return probe_client_for_tracker(); }));
   close_reason_.spawn(acknowledge_writes());
   close_reason_.spawn(submit_queued_writes());
   close_reason_.spawn(receive_requests());
@@ -251,18 +258,34 @@ Task<Status> NbdSession::finish_outstanding_requests() {
 }
 
 Task<Status> NbdSession::disconnect() {
+  exports::TrackedSession* const tracker = attachment_.get_tracker();
+  const Future<Status> record_status =
+      tracker != nullptr ? tracker->record_disconnect() : exports::make_ready_future();
   VARVE_CO_RETURN_IF_ERROR(co_await finish_outstanding_requests());
   if (!ignores_requests_) attachment_.detach();
+  (co_await run_with_timeout(options_.disconnect_timeout, record_status.wait_for_value()))
+      .IgnoreError();
   co_await connection_.get_socket().shutdown_output();
   co_return Status();
 }
 
 Task<Status> NbdSession::probe_client() {
-  if (does_probe_need_output(attachment_.get_info(), connection_.get_socket()) &&
+  if (does_probe_need_output(connection_.get_socket()) && !attachment_.get_info().is_read_only &&
       !replies_.try_send_byte_ahead() && is_rule_enforced("nbd.probe_needs_output")) {
     co_return absl::UnavailableError("cannot check again whether the client is still connected");
   }
   VARVE_CO_RETURN_IF_ERROR(co_await output_.wait_for_earlier_output());
+  co_return co_await connection_.get_socket().confirm_peer();
+}
+
+Task<Status> NbdSession::probe_client_for_tracker() {
+  if (does_probe_need_output(connection_.get_socket())) {
+    if (replies_.get_sent_ahead_size() >= max_tracker_probe_count)
+      co_return absl::ResourceExhaustedError("the idle connection has no byte left for a probe");
+    replies_.try_send_byte_ahead();
+    attachment_.record_tracker_probe();
+    VARVE_CO_RETURN_IF_ERROR(co_await output_.wait_for_earlier_output());
+  }
   co_return co_await connection_.get_socket().confirm_peer();
 }
 

@@ -63,6 +63,7 @@ class NbdSession {
   Task<Status> finish_outstanding_requests();
   Task<Status> disconnect();
   Task<Status> probe_client();
+  Task<Status> probe_client_for_tracker();
   void refuse_request(const NbdRequestHeader& request, const Status& status);
 
   bool fits_private_space(uint32_t payload_size) const;

@@ -22,9 +22,12 @@ struct NbdThread {
   std::function<std::vector<std::string>()> list_server_addresses;
 
   // The hooks of a gateway. The first replaces the server's own NbdSession. The second closes the
-  // connections to an export once they are idle, and fails if it has none.
+  // connections to an export once they are idle, and fails if it has none. The third serves `disk
+  // unblock`.
   std::function<Task<Status>(NbdConnection&, ExportChoice, exports::Attachment&)> run_session;
   std::function<Task<Status>(std::string export_name)> close_connections;
+  std::function<Task<Result<std::vector<std::string>>>(std::string disk_name, std::string origin)>
+      unblock_origins;
 };
 
 }  // namespace varve::nbd

@@ -19,6 +19,7 @@ class ReplyWriter {
   // Sends one more byte of the next reply's magic number, or returns false if none is left. NBD has
   // no other message that a server may send unsolicited.
   bool try_send_byte_ahead();
+  size_t get_sent_ahead_size() const { return sent_ahead_size_; }
   // For any command except read and block status.
   void write_success(uint64_t cookie) {
     if (has_only_chunks_) return write_chunk_header(cookie, NbdChunk::none, 0);

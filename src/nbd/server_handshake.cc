@@ -1,6 +1,7 @@
 #include "nbd/server_handshake.h"
 
 #include "base/cluster_id.h"
+#include "base/parse.h"
 #include "nbd/export_access.h"
 #include "nbd/request_validation.h"
 #include "rpc/tls_socket.h"
@@ -172,6 +173,12 @@ Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data
       co_return handle_attach_option(data);
     case NbdOption::varve_resumption_secret:
       co_return handle_resumption_secret(data);
+    case NbdOption::varve_join:
+      co_return handle_join_option(data);
+    case NbdOption::varve_origin:
+      co_return handle_origin_option(data);
+    case NbdOption::varve_unblock:
+      co_return co_await handle_unblock(thread, std::move(data));
     case NbdOption::varve_multiplex:
       co_return handle_multiplex_option(data);
     case NbdOption::varve_claim_home:
@@ -249,6 +256,40 @@ Status ServerHandshake::handle_resumption_secret(ByteSpan data) {
   return {};
 }
 
+Status ServerHandshake::handle_join_option(ByteSpan data) {
+  ByteReader reader(data);
+  const auto join = reader.read<NbdJoinOption>();
+  VARVE_RETURN_IF_ERROR(validate_option_end(reader, option_));
+  if (!choice_.extension || join.disk_id == 0 || join.attachment_id == 0)
+    return make_error(invalid, "a join needs the attach option, a disk_id and an attachment_id");
+  choice_.join = join;
+  return {};
+}
+
+Status ServerHandshake::handle_origin_option(ByteSpan data) {
+  ByteReader reader(data);
+  OriginOption origin{.flags = reader.read<Big32>()};
+  origin.client_name = read_sized_string(reader);
+  VARVE_RETURN_IF_ERROR(validate_option_end(reader, option_));
+  if ((origin.flags & ~(nbd_origin_flag_may_return | nbd_origin_flag_restricted)) != 0)
+    return make_error(invalid, "unknown origin flags={:#x}", origin.flags);
+  if (!origin.client_name.empty()) VARVE_RETURN_IF_ERROR(validate_name(origin.client_name));
+  choice_.origin = std::move(origin);
+  return {};
+}
+
+Task<Status> ServerHandshake::handle_unblock(const NbdThread& thread, Buffer data) {
+  if (!thread.unblock_origins) co_return absl::UnimplementedError("this server is no gateway");
+  ByteReader reader(data);
+  std::string disk_name(read_sized_string(reader));
+  std::string origin(read_sized_string(reader));
+  VARVE_CO_RETURN_IF_ERROR(validate_option_end(reader, option_));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto origins, co_await thread.unblock_origins(std::move(disk_name), std::move(origin)));
+  queue_names(NbdOptionReply::varve_unblocked_origin, origins);
+  co_return Status();
+}
+
 Status ServerHandshake::handle_multiplex_option(ByteSpan data) {
   if (!options_.allows_multiplexing || origin_ != nullptr ||
       ByteReader(data).read<Big32>() != nbd_multiplex_version) {
@@ -323,13 +364,17 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
       queue_reply(NbdOptionReply::varve_last_request_number,
                   get_object_bytes(Big64(*info.last_request_number)));
     }
-    if (choice_.resumption_secret && info.resumption_secret != 0) {
+    if (info.resumption_secret != 0) {
       queue_reply(NbdOptionReply::varve_resumption_secret,
                   get_object_bytes(Big64(info.resumption_secret)));
     }
     if (info.has_floors) queue_reply(NbdOptionReply::varve_floors);
     const NbdSessionIds ids{get_value(info.disk_id), get_value(info.session_id)};
     queue_reply(NbdOptionReply::varve_attachment, get_object_bytes(ids));
+    if (get_value(info.attachment_id) != get_value(info.session_id)) {
+      queue_reply(NbdOptionReply::varve_joined_attachment,
+                  get_object_bytes(Big64(get_value(info.attachment_id))));
+    }
   }
   queue_reply(NbdOptionReply::ack);
   return send_acceptance();

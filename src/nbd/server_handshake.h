@@ -67,6 +67,9 @@ class ServerHandshake {
   Status handle_meta_context(ByteSpan data);
   Status handle_attach_option(ByteSpan data);
   Status handle_resumption_secret(ByteSpan data);
+  Status handle_join_option(ByteSpan data);
+  Status handle_origin_option(ByteSpan data);
+  Task<Status> handle_unblock(const NbdThread& thread, Buffer data);
   Status handle_multiplex_option(ByteSpan data);
   Status handle_claim_home(ByteSpan data);
   Result<std::string> parse_info_request(ByteSpan data);

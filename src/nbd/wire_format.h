@@ -63,6 +63,10 @@ inline constexpr uint32_t nbd_state_zero = 1 << 1;
 inline constexpr uint32_t nbd_attach_flag_numbered = 1 << 0;
 // In NbdAttachOption: a server that is not the owner relays instead of redirecting.
 inline constexpr uint32_t nbd_attach_flag_relay = 1 << 1;
+// In NbdOption::varve_origin: the client may open the export again after a loss, and continue.
+inline constexpr uint32_t nbd_origin_flag_may_return = 1 << 0;
+// In NbdOption::varve_origin: the relay's client has PeerRole::client.
+inline constexpr uint32_t nbd_origin_flag_restricted = 1 << 1;
 
 enum class NbdOption : uint32_t {
   export_name = 1,
@@ -82,6 +86,9 @@ enum class NbdOption : uint32_t {
   varve_close_connections = 0x56560006,
   varve_identify = 0x56560007,
   varve_resumption_secret = 0x56560008,
+  varve_join = 0x56560009,
+  varve_origin = 0x5656000a,
+  varve_unblock = 0x5656000b,
 };
 
 inline constexpr uint32_t nbd_option_error_bit = 1U << 31;
@@ -96,6 +103,8 @@ enum class NbdOptionReply : uint32_t {
   varve_last_request_number = 0x56560004,
   varve_resumption_secret = 0x56560005,
   varve_floors = 0x56560020,
+  varve_joined_attachment = 0x56560006,
+  varve_unblocked_origin = 0x56560007,
   error_unsupported = nbd_option_error_bit | 1,
   error_policy = nbd_option_error_bit | 2,
   error_invalid = nbd_option_error_bit | 3,
@@ -163,6 +172,12 @@ struct NbdAttachOption {
   Big64 resumed_disk_id = 0;
   Big64 resumed_session_id = 0;
   Big32 owner_unresponsive_duration_ms = 0;
+};
+
+// The data of NbdOption::varve_join.
+struct NbdJoinOption {
+  Big64 disk_id = 0;
+  Big64 attachment_id = 0;
 };
 
 // The data of NbdOptionReply::varve_attachment.

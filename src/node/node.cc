@@ -307,8 +307,10 @@ void Node::start_control_plane() {
   for (const auto& [endpoint, create_member_store] : environment_.etcd_member_factories) {
     services.etcd_members[endpoint] = etcd_members_.emplace_back(create_member_store()).get();
   }
+  auto control_options = options_.control;
+  control_options.policy.uses_grants = environment_.tls != nullptr;
   control_plane_.emplace(context, control_loop_.get_rpc_server(), std::move(services),
-                         options_.control);
+                         control_options);
   control_loop_.get_tasks().spawn(follow_unrecorded_revocations(context, grant_cache_));
 }
 

@@ -1,13 +1,17 @@
 """A minimal NBD client that, unlike libnbd, can pipeline from a thread and send invalid input."""
 
+import contextlib
 import struct
 
 from local_cluster import connect_socket
 
 READ, WRITE, DISCONNECT, FLUSH, TRIM, CACHE, WRITE_ZEROES = range(7)
-OPTION_STARTTLS, OPTION_GO = 5, 7
+OPTION_STARTTLS, OPTION_GO, OPTION_ORIGIN = 5, 7, 0x5656000a
+REPLY_UNSUPPORTED, REPLY_POLICY = 0x80000001, 0x80000002
 OPTION_MAGIC = b"IHAVEOPT"
 MAX_PAYLOAD_SIZE = 32 << 20
+# Above the server's wait for the record of a disconnect.
+CLOSE_TIMEOUT = 10
 
 
 class NbdError(Exception):
@@ -23,12 +27,18 @@ def encode_request(command, offset, length, cookie=0):
 
 
 class NbdClient:
-    """A closed connection raises ConnectionError. Without export_name it stays in the handshake."""
+    """A closed connection raises ConnectionError. Without export_name it stays in the handshake.
 
-    def __init__(self, address, export_name=None, tls_context=None):
+    Leaving the context sends NBD_CMD_DISC, unless a request is pending. Otherwise, and after
+    socket.close(), the connection is lost, and the next one of this origin may be its return.
+    Without may_return, the client declares that it is new and never returns, as `varve bench` does.
+    """
+
+    def __init__(self, address, export_name=None, tls_context=None, may_return=True):
         self.socket = connect_socket(address)
         self.size_bytes = None
         self._last_cookie = 0
+        self._pending_count = 0
         self._read_lengths = {}
         assert self.receive_bytes(18)[:16] == b"NBDMAGIC" + OPTION_MAGIC
         self.socket.sendall(struct.pack(">I", 3))
@@ -36,6 +46,8 @@ class NbdClient:
             self.exchange_option(OPTION_STARTTLS, b"")
             self.socket = tls_context.wrap_socket(self.socket, suppress_ragged_eofs=False)
         if export_name is not None:
+            if not may_return:
+                self._declare_no_return()
             name = export_name.encode()
             for reply in self.exchange_option(OPTION_GO,
                                               struct.pack(">I", len(name)) + name + bytes(2)):
@@ -46,7 +58,23 @@ class NbdClient:
         return self
 
     def __exit__(self, *exception):
+        self.close()
+
+    def close(self):
+        if self.size_bytes is not None and self._pending_count == 0:
+            with contextlib.suppress(OSError):
+                self.socket.settimeout(CLOSE_TIMEOUT)
+                self.socket.sendall(encode_request(DISCONNECT, 0, 0))
+                while self.socket.recv(1 << 16):
+                    pass
         self.socket.close()
+
+    def _declare_no_return(self):
+        try:
+            self.exchange_option(OPTION_ORIGIN, bytes(8))
+        except NbdError as error:  # An older release takes every client for a new one.
+            if error.code != REPLY_UNSUPPORTED:
+                raise
 
     def receive_bytes(self, size):
         data = bytearray(size)
@@ -74,6 +102,7 @@ class NbdClient:
     def send_request(self, command, offset, length, payload=b""):
         """Returns the cookie. Cookies count from 1."""
         self._last_cookie += 1
+        self._pending_count += 1
         if command == READ:
             self._read_lengths[self._last_cookie] = length
         self.socket.sendall(encode_request(command, offset, length, self._last_cookie) + payload)
@@ -83,6 +112,7 @@ class NbdClient:
         """Returns the cookie and the data of the next reply."""
         magic, error, cookie = struct.unpack(">IIQ", self.receive_bytes(16))
         assert magic == 0x67446698
+        self._pending_count -= 1
         length = self._read_lengths.pop(cookie, 0)
         if error:
             raise NbdError(error)
@@ -104,5 +134,5 @@ class NbdClient:
 
 
 def read_export(address, export_name):
-    with NbdClient(address, export_name) as client:
+    with NbdClient(address, export_name, may_return=False) as client:
         return client.read_all()

@@ -27,7 +27,9 @@ def attach_numbered(client, disk_id=0, attachment_id=0, secret=0):
     if secret is not None:
         client.exchange_option(OPTION_RESUMPTION_SECRET, struct.pack(">Q", secret))
     replies = client.exchange_option(OPTION_GO, struct.pack(">I4sH", 4, b"disk", 0))
-    return struct.unpack(">QQQ", replies[-2] + replies[-1])
+    [ids] = [reply for reply in replies if len(reply) == 16]
+    [*_, own_secret] = [reply for reply in replies[:replies.index(ids)] if len(reply) == 8]
+    return struct.unpack(">QQQ", own_secret + ids)
 
 
 @pytest.mark.parametrize("uses_gateway", [False, True])
@@ -57,11 +59,12 @@ def test_gateway_acknowledges_no_write_after_a_foreign_resumption(cluster, is_re
         wait_until_stopped(cluster.gateways[address].pid)
         owner_address = cluster.get_owner("disk").address
         [path] = cluster.directory.glob("varve-keeper-*/*")
-        disk_id, attachment_id = (int(text, 16) for text in path.name.split("-"))
-        # The protobuf field resumption_secret lies between these two tags.
-        secret = re.search(rb"(?s)\x31(.{8})\x3a\x04disk", path.read_bytes())[1]
+        # The protobuf field RecordedAttachment.secret lies between these two tags.
+        secret = re.search(rb"(?s)\x19(.{8})\x22\x04disk", path.read_bytes())[1]
         with NbdClient(owner_address) as other:
-            attach_numbered(other, disk_id, attachment_id, int.from_bytes(secret, "little"))
+            _, disk_id, own_id = attach_numbered(other)
+        with NbdClient(owner_address) as other:
+            attach_numbered(other, disk_id, own_id - 2, int.from_bytes(secret, "little"))
             other.socket.sendall(encode_request(WRITE, 4096, 1, cookie=5) + b"x")
             other.receive_reply()
         if is_restarted:

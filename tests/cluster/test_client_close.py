@@ -38,6 +38,7 @@ def test_writer_that_closes_just_before_its_gateway_ends_is_detached(cluster):
         gateway.send_signal(signal.SIGSTOP)
         os.waitid(os.P_PID, gateway.pid, os.WSTOPPED)
         descriptor_count = count_descriptors(keeper_pid)
+        client.socket.close()
     # Waits until the keeper has noticed the close, but does not require it to drop the connection.
     deadline = time.monotonic() + 10
     while count_descriptors(keeper_pid) >= descriptor_count and time.monotonic() < deadline:

@@ -7,8 +7,8 @@ import pytest
 
 from local_cluster import MEBIBYTE, is_listening, run_program, wait_until
 from nbd_client import NbdClient, NbdError
+from reconnection import create_export
 from secured_cluster import SecuredCluster
-from test_reader_reconnection import assert_read_fails, create_export
 
 LIFETIME_SECONDS = 25
 
@@ -36,15 +36,16 @@ def test_gateway_whose_credential_has_expired_serves_only_its_running_clients(tm
     with SecuredCluster() as cluster:
         cluster.start()
         bundle = cluster.issue_client("vm")
-        cluster.create_disk("disk", MEBIBYTE)
-        cluster.run("client", "grant", "vm", "disk")
+        for name in ("disk", "other"):
+            cluster.create_disk(name, MEBIBYTE)
+            cluster.run("client", "grant", "vm", name)
         expiry_time = shorten_certificate(cluster, bundle, tmp_path)
         address = cluster.start_gateway("--cluster", bundle)
         with NbdClient(address, "disk") as client:
             client.write(0, b"old")
             time.sleep(max(0, expiry_time + 1 - time.time()))
             with pytest.raises(NbdError, match="expired"):
-                NbdClient(address, "disk")
+                NbdClient(address, "other")
             client.write(0, b"new")
 
 
@@ -83,5 +84,5 @@ def test_reader_that_returns_to_a_deleted_image_under_a_client_credential_fails(
             assert reader.read(0, 3) == b"old"
             cluster.run("image", "delete", "base")
             cluster.run("disk", "reconnect", "base", "--gateway", address)
-        with NbdClient(address, "base") as reader:  # QEMU would repeat a refused handshake.
-            assert_read_fails(reader)
+        with pytest.raises(NbdError, match="not granted"):
+            NbdClient(address, "base")

@@ -7,8 +7,8 @@ import pytest
 
 from local_cluster import BINARY, MEBIBYTE, REPOSITORY, is_listening, run_program, wait_until
 from nbd_client import NbdClient, NbdError
+from reconnection import create_export
 from secured_cluster import SecuredCluster
-from test_reader_reconnection import create_export
 
 
 def run_documented_commands(cluster):

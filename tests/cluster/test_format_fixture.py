@@ -151,7 +151,6 @@ def test_records_of_refill_fixture_are_read_and_honoured():
             assert read_records(cluster, "store/refills").split() == (
                 "refilling_ids: 1 refilling_ids: 2 refused_store_ids { key: 3 value: 0 }".split())
             for key_prefix, text in (("store/holdings/4", "has_excluded_device: true"),
-                                     ("disks/", "last_unattached_epoch: 1"),
                                      ("clock/uptime", "change_time_ns: "),
                                      ("clock/errors", "preceding_timestamp_ns: ")):
                 assert text in read_records(cluster, key_prefix), key_prefix

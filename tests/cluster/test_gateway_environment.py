@@ -9,8 +9,7 @@ import time
 import network_namespace
 from local_cluster import BINARY, MEBIBYTE, has_keeper_accepted, is_listening, wait_until
 from nbd_client import NbdClient
-from test_attachment_returns import needs_network_namespace
-from test_client_reconnection import reconnect_disk
+from reconnection import needs_network_namespace, reconnect_disk
 from test_past_state_pins import count_pins, open_past_state
 
 

@@ -122,6 +122,7 @@ def test_keeper_is_replaced_when_killed_and_ends_with_the_last_connection(cluste
         restart_gateway(cluster, address)
         assert client.read(0, 4) == b"data"
         cluster.gateways[address].kill()
+        client.socket.close()
     wait_until(lambda: count_descriptors(keeper_pid) == 0, "the keeper ended")
 
 
@@ -188,6 +189,7 @@ def test_restarted_gateway_remembers_nodes_that_its_file_lacks(cluster, tmp_path
     write_file_with_one_node(cluster, tmp_path, 1)
     address = cluster.start_gateway("--cluster", tmp_path)
     with NbdClient(address, "disk") as client:
+        client.read(0, 4)  # The keeper gets the connection before this reply.
         wait_until((tmp_path / "known-servers").exists, "the gateway saved the list")
         cluster.nodes[1].kill()
         restart_gateway(cluster, address, "--cluster", tmp_path)

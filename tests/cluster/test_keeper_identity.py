@@ -1,23 +1,13 @@
 """Which keeper a gateway uses."""
 
 import contextlib
-import hashlib
-import os
 import shutil
-import socket
 import subprocess
-import tomllib
 
-from local_cluster import BINARY, MEBIBYTE, TIMEOUT, is_listening, wait_until
+from local_cluster import BINARY, MEBIBYTE, is_listening, wait_until
 from nbd_client import NbdClient
 from test_gateway_restart import count_descriptors, list_keeper_pids
 from test_host_names import needs_namespaces
-
-
-def get_former_keeper_name(cluster, address):
-    cluster_id = tomllib.loads((cluster.directory / "cluster.toml").read_text())["cluster_id"]
-    digest = hashlib.sha256(f"{cluster_id} {address}".encode()).hexdigest()
-    return f"\0varve-keeper-{os.geteuid()}-{digest}"
 
 
 @needs_namespaces
@@ -51,37 +41,3 @@ def test_gateways_with_one_path_in_two_mount_namespaces_have_two_keepers(cluster
         shutil.rmtree(cluster.scratch_directory / "first")
         start_gateway("first")
         client.write(0, b"data")
-
-
-def test_gateway_uses_the_keeper_of_an_older_release(cluster):
-    address = f"{cluster.scratch_directory.resolve()}/nbd"
-    with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as listener:
-        listener.bind(get_former_keeper_name(cluster, address))
-        listener.listen()
-        listener.settimeout(TIMEOUT)
-        cluster.start_gateway(address=address)
-        with listener.accept()[0]:
-            assert list_keeper_pids(cluster) == []
-
-
-def test_gateway_of_an_older_release_finds_the_keeper(cluster):
-    address = cluster.start_gateway(address=f"{cluster.scratch_directory.resolve()}/nbd")
-    cluster.create_disk("disk", MEBIBYTE)
-    with NbdClient(address, "disk") as client:
-        keeper_pid = wait_until(lambda: list_keeper_pids(cluster), "a keeper started")[0]
-        wait_until(lambda: count_descriptors(keeper_pid) >= 6, "the keeper held the client")
-        cluster.gateways[address].kill()
-        cluster.gateways[address].wait()
-
-        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET) as older_gateway:
-            older_gateway.settimeout(TIMEOUT)
-            older_gateway.connect(get_former_keeper_name(cluster, address))
-            descriptors = socket.recv_fds(older_gateway, 1, 2)[1]
-            for descriptor in descriptors:
-                os.close(descriptor)
-            assert len(descriptors) == 2
-            assert socket.recv_fds(older_gateway, 1, 2)[:2] == (b"\1", [])
-
-        cluster.start_gateway(address=address)
-        client.write(0, b"data")
-        assert list_keeper_pids(cluster) == [keeper_pid]

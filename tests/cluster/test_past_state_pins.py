@@ -32,7 +32,7 @@ def open_past_state(cluster, address):
 
 def close_past_state_without_gateway(cluster, address):
     """Returns the keeper's pid."""
-    with open_past_state(cluster, address):
+    with open_past_state(cluster, address).socket:
         keeper_pid = wait_until(lambda: list_keeper_pids(cluster), "a keeper started")[0]
         wait_until(lambda: count_descriptors(keeper_pid) >= 6, "the keeper held the client")
         time.sleep(1)  # The keeper has dropped the writer's connection and received this one.
@@ -51,7 +51,7 @@ def test_past_state_that_is_closed_during_a_gateway_restart_is_unpinned(cluster)
 
 def test_past_state_that_is_closed_while_its_node_hangs_is_unpinned(cluster):
     address = cluster.start_gateway()
-    with open_past_state(cluster, address):
+    with open_past_state(cluster, address).socket:
         for node in cluster.nodes.values():
             node.pause()
     time.sleep(1)

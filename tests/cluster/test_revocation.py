@@ -136,8 +136,6 @@ def test_revocation_closes_a_connection_although_etcd_stops_after_the_commit(clu
             members[0].kill()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the owner cannot tell another client from the revoked one")
 def test_other_direct_client_writes_after_a_fenced_reader_is_revoked(cluster):
     start_processes(cluster)
     bundle = cluster.issue_client("backup")
@@ -148,8 +146,7 @@ def test_other_direct_client_writes_after_a_fenced_reader_is_revoked(cluster):
         cluster.run("client", "revoke", "backup", "disk")
         wait_until(lambda: is_closed(reader), "the connection was closed", timeout=60)
     with cluster.open_nbd(cluster.directory, "disk") as disk:
-        with contextlib.suppress(nbd.Error):
-            disk.pwrite(b"n" * 512, 0)
+        disk.pwrite(b"n" * 512, 0)
         assert disk.pread(512, 0) == b"n" * 512
 
 

@@ -45,7 +45,7 @@ def test_snapshot_is_read_exported_cloned_and_restored_after_its_retention(clust
     cluster.run("disk", "create", "clone", "--from", "short@snapshot:good")
     cluster.run("disk", "restore", "short", "--snapshot", "good", "--as", "restored")
     assert cluster.run_json("disk", "restore", "short", "--snapshot", "good", "--in-place") == {
-        "name": "short", "last_sequence": 3}
+        "name": "short", "last_sequence": 3, "export_names": [], "blocked_origins": []}
     assert {read_start(cluster, name, 5) for name in ("clone", "restored", "short")} == {b"saved"}
 
 

@@ -16,7 +16,7 @@ DISK_SIZE = 64 * MEBIBYTE
 def address(request, cluster):
     """An address that serves "disk". An open connection keeps node 1 its owner."""
     cluster.create_disk("disk", DISK_SIZE)
-    with NbdClient(cluster.nodes[1].address, "disk"):
+    with NbdClient(cluster.nodes[1].address, "disk", may_return=False):
         if request.param == "gateway":
             yield cluster.start_gateway(uses_tcp=True)
         else:

@@ -20,7 +20,8 @@ exports::AttachRequest make_resumption(TestClient client) {
   return {.export_name = info.canonical_name,
           .is_resumable = true,
           .resumed_disk_id = info.disk_id,
-          .resumed_session_id = info.session_id};
+          .resumed_session_id = info.session_id,
+          .resumption_secret = info.resumption_secret};
 }
 
 void disconnect(DiskCluster& cluster, TestClient client) {

@@ -10,21 +10,21 @@ namespace {
 constexpr const char* gateway_address = NbdDiskCluster::gateway_address;
 
 // Resumes, as another client, the attachment that was opened last. make_secret gets the disk's
-// record and that attachment's id.
+// record and that session's rank.
 template <typename Function>
 Result<TestClient> resume_newest_attachment(DiskCluster& cluster, Function make_secret) {
   VARVE_ASSIGN_OR_RETURN(const TestClient own, cluster.attach(0, "a"));
   const exports::ExportInfo& info = own.get_attachment().get_info();
-  const SessionId id{get_value(info.session_id) - 1};
+  const SessionId id{get_value(info.session_id) - 2};
   meta::MetaStore& meta = cluster.get_node(DiskCluster::node_count - 1).get_context().meta;
   VARVE_ASSIGN_OR_RETURN(const VersionedDisk disk, cluster.run_admin(find_live_disk(meta, "a")));
   return cluster.attach(0, {.is_resumable = true,
                             .resumed_disk_id = info.disk_id,
                             .resumed_session_id = id,
-                            .resumption_secret = make_secret(disk.value, id)});
+                            .resumption_secret = make_secret(disk.value, make_first_rank(id))});
 }
 
-// The other client has learnt the secret, or the attachment is an older gateway's and has none.
+// The other client has learnt the secret.
 Result<TestClient> resume_newest_attachment(DiskCluster& cluster) {
   return resume_newest_attachment(cluster, derive_resumption_secret);
 }
@@ -52,7 +52,7 @@ TEST(FenceCoverageTest, GatewayFailsIfAnotherClientRaisedItsRequestNumber) {
 }
 
 TEST(FenceCoverageTest, ForeignResumptionDropsNoWriteThatIsInFlight) {
-  for (const std::optional<uint64_t> secret : {std::optional<uint64_t>(), {0}, {1}}) {
+  for (const uint64_t secret : {0, 1}) {
     expect_rule_is_necessary(
         "disk.resumption_needs_secret", "acknowledged, but not applied", [&]() -> Status {
           NbdDiskCluster cluster(true);
@@ -64,7 +64,7 @@ TEST(FenceCoverageTest, ForeignResumptionDropsNoWriteThatIsInFlight) {
                          [&](const Result<nbd::NbdReply>& reply) { status = reply.status(); });
           cluster.run_for(10ms);
           const Result<TestClient> other = resume_newest_attachment(
-              cluster, [&](const DiskRecord&, SessionId) { return secret; });
+              cluster, [&](const DiskRecord&, SessionRank) { return secret; });
           if (other.ok()) {
             VARVE_RETURN_IF_ERROR(
                 cluster.run(cluster.submit_and_wait(*other, {.offset = block_size,
@@ -77,8 +77,7 @@ TEST(FenceCoverageTest, ForeignResumptionDropsNoWriteThatIsInFlight) {
           VARVE_RETURN_IF_ERROR(status.value_or(absl::InternalError("the write has no reply")));
           if (!cluster.check_contents(0, "a", "new").ok())
             return absl::DataLossError("the write was acknowledged, but not applied");
-          EXPECT_EQ(other.status().code(),
-                    secret ? StatusCode::kPermissionDenied : StatusCode::kUnavailable);
+          EXPECT_EQ(other.status().code(), StatusCode::kPermissionDenied);
           return {};
         });
   }
@@ -152,7 +151,8 @@ TEST(FenceCoverageTest, DeletionFencesAfterAnUndeletion) {
           const Result<TestClient> resumed =
               cluster.attach(1, {.is_resumable = true,
                                  .resumed_disk_id = info.disk_id,
-                                 .resumed_session_id = info.session_id});
+                                 .resumed_session_id = info.session_id,
+                                 .resumption_secret = info.resumption_secret});
           if (resumed.ok()) return absl::DataLossError("the attachment was resumed");
           if (!absl::IsPermissionDenied(resumed.status())) return resumed.status();
           VARVE_ASSIGN_OR_RETURN(const TestClient newer, cluster.attach(1, "a"));

@@ -80,7 +80,8 @@ TEST(DiskSafetyRulesTest, ResentRequestIsAppliedOnce) {
           cluster.get_host(0).kill();
           VARVE_ASSIGN_OR_RETURN(const TestClient resumed,
                                  cluster.attach(1, {.resumed_disk_id = info.disk_id,
-                                                    .resumed_session_id = info.session_id}));
+                                                    .resumed_session_id = info.session_id,
+                                                    .resumption_secret = info.resumption_secret}));
           VARVE_RETURN_IF_ERROR(cluster.write_text(resumed, old_text, 7));
           VARVE_RETURN_IF_ERROR(cluster.write_text(resumed, new_text, 8));
           VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, cluster.get_last_sequence("a"));
@@ -114,7 +115,9 @@ TEST(DiskSafetyRulesTest, RestoreFencesAttachmentsAcrossFailover) {
     cluster.write_text(client, new_text).IgnoreError();
     cluster.get_host(0).kill();
     const Result<TestClient> resumed =
-        cluster.attach(1, {.resumed_disk_id = info.disk_id, .resumed_session_id = info.session_id});
+        cluster.attach(1, {.resumed_disk_id = info.disk_id,
+                           .resumed_session_id = info.session_id,
+                           .resumption_secret = info.resumption_secret});
     if (!absl::IsPermissionDenied(resumed.status())) return absl::DataLossError("not fenced");
     return cluster.check_contents(1, "a", old_text);
   });

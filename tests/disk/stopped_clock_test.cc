@@ -34,8 +34,10 @@ TEST_F(StoppedClockTest, FormerOwnerReportsNoStaleBlockStatus) {
 
 TEST_F(StoppedClockTest, FormerOwnerAcceptsNoResumption) {
   const exports::ExportInfo info = reader_.get_attachment().get_info();
-  EXPECT_FALSE(
-      attach(0, {.resumed_disk_id = info.disk_id, .resumed_session_id = info.session_id}).ok());
+  EXPECT_FALSE(attach(0, {.resumed_disk_id = info.disk_id,
+                          .resumed_session_id = info.session_id,
+                          .resumption_secret = info.resumption_secret})
+                   .ok());
 }
 
 }  // namespace

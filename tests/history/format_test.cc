@@ -35,7 +35,7 @@ Buffer encode_head() {
   head.size_bytes = gibibyte;
   head.set_last_position({SequenceNumber{9}, WallTime(1100ns), {6, 7, 8, 9, 10}});
   head.set_oldest_position({SequenceNumber{2}, WallTime(500ns), {}});
-  head.attachments = {SessionId{3}, {{SessionId{4}, 11}}};
+  head.attachments = {{AttachmentId{3}, SessionId{3}}, {{SessionId{4}, 11}}};
   head.index.root = {create_hash(0xcc), 2, 5, WallTime(1000ns)};
   head.oldest_interval_end = {WallTime(1000ns), 60ns};
   head.retention_schedule.raise_retention(SequenceNumber{9}, 72h);

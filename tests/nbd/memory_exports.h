@@ -222,6 +222,7 @@ class MemoryExportProvider : public exports::ExportProvider {
     } else if (!info.is_read_only) {
       info.session_id = SessionId{++disk->attachment_count};
     }
+    info.attachment_id = AttachmentId{get_value(info.session_id)};
     co_return std::make_unique<MemoryAttachment>(exports_, *disk, std::move(info));
   }
 

@@ -69,34 +69,13 @@ TEST_F(ReplayBufferTest, KeepsTheAddressOfTheLastServer) {
   EXPECT_EQ(buffer_->get_server_address(), "");
 }
 
-TEST_F(ReplayBufferTest, RaisesTheNumbersOfRequestsThatCannotHaveBeenApplied) {
-  const auto encode_read = [](uint64_t cookie) {
-    const nbd::NbdRequestHeader header{
-        .command = get_value(nbd::NbdCommand::read), .cookie = cookie, .length = 0};
-    return std::string(to_string_view(get_object_bytes(header)));
-  };
-  const std::string write_bytes = encode_write(9, 100, 'a');
-  transfer_input(encode_read(7) + encode_read(8) + write_bytes.substr(0, 50));
-  add_output(encode_reply(2));
-  EXPECT_EQ(transfer_output(), encode_reply(8));
+TEST_F(ReplayBufferTest, KeepsTheSessionThatReplacesItsFirst) {
+  buffer_->replace_session(
+      {.attachment_id = AttachmentId{3}, .session_id = SessionId{7}, .resumption_secret = 9});
   restart();
-  buffer_->raise_numbers(1000);
-  EXPECT_EQ(buffer_->get_number_bounds().last_sent, 1003);
-  const std::string expected_input = encode_read(1001) + encode_write(1003, 100, 'a');
-  EXPECT_EQ(transfer_input(write_bytes.substr(50)), expected_input);
-
-  // The write is now whole.
-  restart();
-  buffer_->raise_numbers(2000);
-  EXPECT_EQ(buffer_->get_number_bounds().last_sent, 1003);
-  EXPECT_EQ(transfer_input(""), expected_input);
-  add_output(encode_reply(1001) + encode_reply(1003));
-  EXPECT_EQ(transfer_output(), encode_reply(7) + encode_reply(9));
-
-  restart();
-  buffer_->raise_numbers(3000);
-  restart();
-  EXPECT_EQ(transfer_input(write_bytes), encode_write(3001, 100, 'a'));
+  const exports::ExportInfo info = buffer_->get_info();
+  EXPECT_EQ(std::tuple(info.attachment_id, info.session_id, info.resumption_secret),
+            std::tuple(AttachmentId{3}, SessionId{7}, 9));
 }
 
 TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {

@@ -1,6 +1,6 @@
 # The server's own close of a fenced direct reader blocked new direct writers
 
-Date: 2027-01-09. Commit: c2b90e2. Status: open.
+Date: 2027-01-09. Commit: c2b90e2. Status: fixed.
 
 **Found by** a model testing the fence of direct readers on real processes. **Fixed for `disk move`; open for a revocation or a drain.**
 
@@ -21,3 +21,5 @@ Date: 2027-01-09. Commit: c2b90e2. Status: open.
 **Tests.** `test_move_does_not_close_a_fenced_direct_connection`. Expected to fail: `test_other_direct_client_writes_after_a_fenced_reader_is_revoked`.
 
 **Cost.** The move waits for the operator to stop that client, or for the disk's next write. No format or protocol changed.
+
+**Fixed** by [attachments](../decisions/attachments.md). A lost connection blocks only its own origin. Test: `test_other_direct_client_writes_after_a_fenced_reader_is_revoked`.

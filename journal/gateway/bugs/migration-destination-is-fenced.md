@@ -1,6 +1,6 @@
 # A reconnecting source fenced the destination of its migration
 
-Date: 2027-01-09. Commit: 056a152. Status: open.
+Date: 2027-01-09. Commit: 056a152. Status: fixed.
 
 **Found by** a model testing the gateway with QEMU. Fixed behind a gateway's Unix socket; open for other connections.
 
@@ -22,3 +22,5 @@ its replacement, and the two send the same requests. The stale VM would overwrit
 `test_process_that_exits_without_reconnecting_is_detached`. Expected to fail: `test_reconnected_direct_source_does_not_fence_the_destination`.
 
 **Cost.** That of the linked fix.
+
+**Fixed** by [attachments](../decisions/attachments.md). The source joins its attachment, which is older than the destination's. Test: `DoesNotFenceTheDestinationOfItsMigration`.

@@ -1,6 +1,6 @@
 # A node that was added before a VM's next request took the writer's attachment
 
-Date: 2027-01-09. Commit: 7e24946. Status: open.
+Date: 2027-01-09. Commit: 7e24946. Status: fixed.
 
 **Found by** a model testing the gateway with QEMU processes that have two nodes of one disk.
 
@@ -30,3 +30,5 @@ Bytes and sockets are then those of a plain unplug, which `test_process_that_clo
 **Cost.** Three more fields in the attachment file, and two more rewrites of it per reconnection. A swap resumes both attachments.
 A reader that returns first to a fenced attachment fails too. During the timeout, a disk whose node has not written since its return is refused if it is unplugged, restored and plugged in again, and the error says to retry after 20 s.
 In random histories of real QEMUs that hit none of 256 disks, and 33 of 192 with QEMUs in other network namespaces, all after a crash; every retry succeeded. Speed was not measured.
+
+**Fixed** by [attachments](../decisions/attachments.md). A lost session is permanent, so no later connection accounts for it. Test: `test_connections_of_one_process_return_in_any_order`.

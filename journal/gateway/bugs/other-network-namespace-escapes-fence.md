@@ -1,6 +1,6 @@
 # An idle QEMU in another network namespace escapes its fence (open after a crash)
 
-Date: 2027-01-09. Commit: 1c92ad5. Status: open.
+Date: 2027-01-09. Commit: 1c92ad5. Status: fixed.
 
 **Found** by a model testing d9d20c9; earlier commits do the same. A QEMU under `unshare --net` lost its connection, added and removed a read-only node, and then overwrote a forced restore.
 
@@ -23,3 +23,5 @@ Expected to fail: `test_idle_qemu_in_another_network_namespace_keeps_its_fence_a
 Four busy `qemu-io` processes in such namespaces had no error or wrong read in 284 reconnections beside restarts.
 
 **Cost.** Such a client sees one byte of a reply before the end of the stream. It now has the refusals of [a missing connection](late-node-escapes-fence.md) like any other. One more rewrite of the attachment file. Speed was not measured.
+
+**Fixed** by [attachments](../decisions/attachments.md). The gateway no longer inspects the client's socket. Test: `test_idle_qemu_in_another_network_namespace_keeps_its_fence_after_a_crash`.

@@ -1,6 +1,6 @@
 # A client that reconnects escapes its fence
 
-Date: 2027-01-09. Commit: 056a152. Status: open.
+Date: 2027-01-09. Commit: 056a152. Status: fixed.
 
 **Found** in the documented limits, and shown with `qemu-io` by a model checking recorded histories. Fixed on a gateway's Unix socket, and for a direct client that a restore fenced while it was connected; open otherwise.
 
@@ -28,3 +28,5 @@ Expected to fail: `test_superseded_direct_client_stays_fenced_after_its_node_fai
 **Cost.** If the fenced direct connection is lost before its VM is stopped, or times out because its host is dead, a new direct VM cannot write until the restore is repeated. A process that closes a disk
 while no keeper holds its connection, and opens it again, gets the old attachment, and is refused if that was fenced meanwhile. The gateway writes a small file, without a sync, at each attachment and
 close. The disk's record has two more optional fields, which an older owner keeps and ignores. Speed was not measured.
+
+**Fixed** by [attachments](../decisions/attachments.md). The return is now refused in the handshake, or joins its attachment. The argument above remains true only for two clients of one TCP origin, which is a documented limit: `test_clients_of_one_tcp_origin_share_an_attachment_after_a_loss`. Tests: `ReturningClientTest`, `test_superseded_direct_client_stays_fenced_after_its_node_fails`.

@@ -1,6 +1,6 @@
 # A process could not open a new disk with a deleted disk's name
 
-Date: 2027-01-09. Commit: aa15983. Status: open.
+Date: 2027-01-09. Commit: aa15983. Status: limit.
 
 **Found by** a model testing the change that lets a process keep its attachment.
 
@@ -15,3 +15,5 @@ Date: 2027-01-09. Commit: aa15983. Status: open.
 **Tests.** `test_process_opens_a_recreated_disk_after_closing_the_deleted_one`. `test_refusal_of_a_possible_return_to_a_deleted_disk_names_its_cause`. Expected to fail: `test_first_connection_to_a_recreated_disk_is_not_taken_for_a_reconnection`, which demands the write that those forbid.
 
 **Cost.** A client that closes its connection after an error, and opens the name again, reaches the new disk, as it does without a reconnection.
+
+**Now intended,** with [attachments](../decisions/attachments.md): a process that has lost a connection may be returning, so it is refused once that attachment is revoked. The refusal comes in the handshake and names `disk unblock`, which ends it. Test: `test_process_opens_a_restored_or_recreated_disk_after_closing_it`.

@@ -1,6 +1,6 @@
 # A returned source fences its migration's destination after a gateway's restart (open for a queued write)
 
-Date: 2027-01-09. Commit: cabdfe3. Status: open.
+Date: 2027-01-09. Commit: cabdfe3. Status: fixed.
 
 **Found** by a model testing [the fix for lost writes of a second writer](second-writer-takes-lower-numbers.md), which caused it; 6a6ba3d fails too. A source's older read-only node returned first and was removed, the gateway restarted, and the source wrote. The destination then got `EPERM`, on 6 of 6 disks. No write was lost.
 
@@ -14,3 +14,5 @@ Date: 2027-01-09. Commit: cabdfe3. Status: open.
 Expected to fail: `test_returned_source_with_a_queued_write_does_not_fence_the_destination`.
 
 **Cost.** No change of format. Speed was not measured.
+
+**Fixed** by [attachments](../decisions/attachments.md). A connection joins its attachment in the handshake, so no write exchanges one. Test: `test_connections_of_one_process_return_in_any_order`.

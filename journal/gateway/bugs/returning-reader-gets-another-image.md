@@ -1,6 +1,6 @@
 # A reader that reconnected got another image of the same name
 
-Date: 2027-01-09. Commit: 4cf9e0d. Status: open.
+Date: 2027-01-09. Commit: 4cf9e0d. Status: fixed.
 
 **Found by** a model testing clients.
 
@@ -19,3 +19,5 @@ the handshake succeeds and every request fails. The attachment is still detached
 **Tests.** `test_returning_reader_does_not_read_another_export_of_its_name`, `test_returned_reader_does_not_bind_later_connections`. Expected to fail: `test_returning_direct_reader_does_not_read_another_image_of_its_name`.
 
 **Cost.** A VM whose image was deleted gets `EIO` once it reconnects, and so does a reader of a relative time that now denotes a later state. The file has one more field, and one more rewrite per connection. Speed was not measured.
+
+**Fixed** by [attachments](../decisions/attachments.md). Nodes record readers too. Test: `test_returning_direct_reader_does_not_read_another_image_of_its_name`.

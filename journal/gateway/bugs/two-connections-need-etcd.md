@@ -1,6 +1,6 @@
 # Without etcd, a QEMU with two nodes hung after a reconnection
 
-Date: 2027-01-09. Commit: 7e24946. Status: open.
+Date: 2027-01-09. Commit: 7e24946. Status: fixed.
 
 **Found by** a model testing the gateway with QEMU processes that have two nodes of one disk.
 
@@ -18,3 +18,5 @@ A reader that returns after the process has written does so too, since [no write
 They time the second connection alone. The first took 7 to 10 s in a secured cluster that had just lost etcd, so the former limit of 5 s for both could not be met.
 
 **Cost.** None measured.
+
+**Fixed** by [attachments](../decisions/attachments.md). Every connection joins by the disk's id. Test: `ClientReturnsWithoutEtcd`.

@@ -1,11 +1,13 @@
 #include "cli/cluster/local_cluster.h"
 
 #include <fmt/ranges.h>
+#include <sys/stat.h>
 
 #include <thread>
 
 #include "cli/cluster/cluster_status.h"
 #include "cli/cluster/local_etcd.h"
+#include "cli/local_gateway.h"
 #include "cli/output.h"
 #include "runtime/uring_runtime.h"
 
@@ -19,6 +21,7 @@ constexpr Duration start_timeout = 120s;
 constexpr Duration stop_timeout = 60s;
 // How long a cluster that already serves may take to become healthy, for example while it repairs.
 constexpr Duration health_grace_period = 2s;
+constexpr const char* gateway_process_name = "gateway";
 
 Result<node::HostFile> lock_cluster(const node::Path& directory) {
   return node::acquire_file_lock(node::get_process_lock_path({.directory = directory}, "command"));
@@ -123,7 +126,10 @@ class ClusterStarter {
       VARVE_CO_ASSIGN_OR_RETURN(const bool are_nodes_ready, check_nodes(status));
       if (are_nodes_ready && (status.health() != "unavailable" || status.is_partly_available())) {
         grace_deadline = std::min(grace_deadline, now + health_grace_period);
-        if (status.health() == "ok" || now > grace_deadline) co_return status;
+        if (status.health() == "ok" || now > grace_deadline) {
+          VARVE_CO_RETURN_IF_ERROR(co_await start_gateway(session.runtime, deadline));
+          co_return status;
+        }
       }
       if (now > deadline) {
         co_return make_error(StatusCode::kDeadlineExceeded,
@@ -148,6 +154,30 @@ class ClusterStarter {
                                         config_path_, "--id", fmt::to_string(node.id)},
                                        config_.directory, list_node_addresses(node)));
     }
+    co_return Status();
+  }
+
+  // Returns once the gateway accepts connections.
+  Task<Status> start_gateway(Runtime& runtime, MonotonicTime deadline) {
+    const std::optional<node::Path> path = get_local_gateway_path(config_);
+    LocalProcess gateway(config_, gateway_process_name);
+    while (path && (!gateway.find_pid() || !(co_await runtime.connect(*path)).ok())) {
+      VARVE_CO_RETURN_IF_ERROR(gateway.check_running());
+      if (!gateway.was_started() && !gateway.find_pid()) {
+        VARVE_CO_RETURN_IF_ERROR(co_await gateway.start(
+            {get_executable_path(), "gateway", "--cluster", config_path_, "--listen", *path,
+             "--state-dir", config_.directory / gateway_process_name},
+            config_.directory, {}));
+      }
+      if (runtime.get_monotonic_time() > deadline) {
+        co_return make_error(StatusCode::kDeadlineExceeded, "the gateway does not listen on '{}'",
+                             path->string());
+      }
+      co_await sleep_for(10ms);
+    }
+    // Like every file of the cluster. A gateway also admits its group.
+    if (path && chmod(path->c_str(), 0600) != 0)
+      co_return absl::ErrnoToStatus(errno, fmt::format("cannot restrict '{}'", path->string()));
     co_return Status();
   }
 
@@ -251,6 +281,7 @@ Result<size_t> stop_local_cluster(const node::Path& path) {
   VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config, load_local_config(path));
   VARVE_ASSIGN_OR_RETURN(const node::HostFile lock, lock_cluster(config.directory));
   std::vector<LocalProcess> processes = list_node_processes(config);
+  processes.emplace_back(config, gateway_process_name);
   LocalEtcd etcd(config);
   processes.insert(processes.end(), etcd.get_processes().begin(), etcd.get_processes().end());
   const size_t running_count = count_running(processes);

@@ -1,6 +1,7 @@
 // The commands delete, undelete and purge, of `varve disk` and `varve image`.
 
 #include "cli/command.h"
+#include "cli/report/attachment_output.h"
 #include "cli/report/disk_output.h"
 
 namespace varve::cli {
@@ -19,10 +20,15 @@ Task<Status> run_delete(Session& session, const DeletionArguments& arguments) {
   deletion.add_names(arguments.name);
   deletion.set_is_image(arguments.is_image);
   deletion.set_is_forced(arguments.is_forced);
-  return apply_and_print(
-      session, std::move(change), {{"name", arguments.name}},
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await run_with_progress("Applying the change", session.admin.apply_change(change)));
+  Json value{{"name", arguments.name}};
+  std::string text =
       fmt::format("Deleted {0}; `varve {1} undelete {0}` reverts that until its retention ends",
-                  arguments.name, arguments.is_image ? "image" : "disk"));
+                  arguments.name, arguments.is_image ? "image" : "disk");
+  co_await add_revocation_effects(session, arguments.name, value, text);
+  print_result(session.is_json, value, text);
+  co_return Status();
 }
 
 Task<Status> run_undelete(Session& session, const DeletionArguments& arguments) {

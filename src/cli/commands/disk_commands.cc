@@ -200,6 +200,7 @@ CLI::App& add_disk_commands(CommandLine& command_line) {
   add_query_commands(command_line, group);
   add_set_command(command_line, group);
   add_move_and_resize_commands(command_line, group);
+  add_attachment_commands(command_line, group);
   add_deletion_commands(command_line, group, /*is_image=*/false);
   add_accept_damage_command(command_line, group);
   return group;

@@ -7,9 +7,11 @@
 
 #include "base/background_log.h"
 #include "cli/command.h"
+#include "cli/commands/gateway_address.h"
 #include "cli/output.h"
 #include "gateway/gateway.h"
 #include "gateway/keeper.h"
+#include "gateway/keeper_name.h"
 #include "node/allocator.h"
 #include "node/crash_report.h"
 #include "node/metrics_server.h"
@@ -33,16 +35,6 @@ struct ReconnectArguments {
   std::string disk_name;
   std::string gateway_address = "/run/varve/nbd.sock";
 };
-
-// A bare name is a Unix socket in the current directory.
-Result<std::string> parse_gateway_address(std::string_view option_name, const std::string& text) {
-  if (text.empty())
-    return make_error(StatusCode::kInvalidArgument, "{}: the address is empty", option_name);
-  if (text.find_first_of(":/") != std::string::npos) return text;
-  if (!parse_unsigned(text).ok()) return "./" + text;
-  return make_error(StatusCode::kInvalidArgument,
-                    "{0} {1} is ambiguous: write 127.0.0.1:{1} or ./{1}", option_name, text);
-}
 
 // The configuration may name only nodes that have been replaced since it was written.
 void use_server_list_file(const node::Path& path, Runtime& runtime,
@@ -134,13 +126,13 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(const std::string bound_address, listen_result);
   VARVE_CO_ASSIGN_OR_RETURN(const auto metrics_server,
                             start_metrics_server(arguments.metrics_address));
-  VARVE_CO_ASSIGN_OR_RETURN(gateway::KeeperNames keeper_names,
-                            gateway::make_keeper_names(session.config.cluster_id, bound_address));
+  VARVE_CO_ASSIGN_OR_RETURN(std::string keeper_name,
+                            gateway::make_keeper_name(session.config.cluster_id, bound_address));
   print_result(session.is_json, {{"address", bound_address}}, "Listening on " + bound_address);
   VARVE_CO_RETURN_IF_ERROR(flush_output());
   // Nothing may fail from here on, since destroying the gateway would close the resumed
   // connections.
-  gateway.keep_connections(static_cast<UringRuntime&>(session.runtime), std::move(keeper_names),
+  gateway.keep_connections(static_cast<UringRuntime&>(session.runtime), std::move(keeper_name),
                            get_state_directory(session, arguments));
   while (true) co_await sleep_until(MonotonicTime::max());
 }
@@ -161,7 +153,7 @@ Status run_gateway_thread(const GlobalOptions& options, const GatewayArguments& 
 
 Status run_keeper(const GlobalOptions& /*options*/, const NoArguments& /*arguments*/) {
   set_thread_name("varve-keeper");
-  return gateway::run_keeper(STDIN_FILENO, STDOUT_FILENO);
+  return gateway::run_keeper(STDIN_FILENO);
 }
 
 Task<Status> close_connections(Runtime& runtime, std::string address, std::string disk_name) {

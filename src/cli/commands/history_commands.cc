@@ -3,6 +3,7 @@
 #include "base/operation.h"
 #include "cli/command.h"
 #include "cli/commands/operation_client.h"
+#include "cli/report/attachment_output.h"
 #include "cli/report/disk_output.h"
 #include "cli/report/timeline_chart.h"
 #include "runtime/combinators.h"
@@ -206,14 +207,16 @@ struct RestoreArguments {
   bool is_forced = false;
 };
 
-void print_sequence(Session& session, const std::string& name, const std::string& summary,
-                    uint64_t sequence, bool is_restore) {
+Task<> print_sequence(Session& session, std::string name, std::string summary, uint64_t sequence,
+                      bool is_restore) {
   std::string text = fmt::format("{}; its last sequence is {}", summary, sequence);
   if (is_restore) {
     text += fmt::format("\nTo undo: varve disk restore {} --sequence {} --in-place", name,
                         sequence - 1);
   }
-  print_result(session.is_json, {{"name", name}, {"last_sequence", sequence}}, text);
+  Json value{{"name", name}, {"last_sequence", sequence}};
+  co_await add_revocation_effects(session, name, value, text);
+  print_result(session.is_json, value, text);
 }
 
 Task<Status> apply_and_print_sequence(Session& session, admin::Change change, std::string name,
@@ -221,7 +224,8 @@ Task<Status> apply_and_print_sequence(Session& session, admin::Change change, st
   VARVE_CO_ASSIGN_OR_RETURN(
       const admin::ChangeResponse response,
       co_await run_with_progress("Updating " + name, session.admin.apply_change(change)));
-  print_sequence(session, name, summary, response.last_sequence(), change.has_restore_in_place());
+  co_await print_sequence(session, name, summary, response.last_sequence(),
+                          change.has_restore_in_place());
   co_return Status();
 }
 
@@ -232,8 +236,8 @@ Task<Status> restore_snapshot_in_place(Session& session, const RestoreArguments&
   VARVE_CO_ASSIGN_OR_RETURN(const disk::OperationResult result,
                             co_await run_operation(session, std::move(request)));
   const std::string& name = arguments.version.name();
-  print_sequence(session, name, "Restored " + name, result.members(0).last_sequence(),
-                 /*is_restore=*/true);
+  co_await print_sequence(session, name, "Restored " + name, result.members(0).last_sequence(),
+                          /*is_restore=*/true);
   co_return Status();
 }
 

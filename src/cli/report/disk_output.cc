@@ -1,6 +1,8 @@
 #include "cli/report/disk_output.h"
 
 #include "base/parse.h"
+#include "cli/local_gateway.h"
+#include "cli/report/attachment_output.h"
 #include "disk/catalog/disk_point.h"
 
 namespace varve::cli {
@@ -25,16 +27,18 @@ std::string format_owner(const admin::Disk& disk) {
   return disk.owner_node_id() == 0 ? "none" : fmt::format("node {}", disk.owner_node_id());
 }
 
-std::string format_nbd_uri(const Session& session, const admin::DiskDetails& details) {
+// The name of a deleted disk opens nothing, or another disk.
+std::string get_export_name(const admin::DiskDetails& details) {
   const admin::Disk& disk = details.disk();
-  // The name of a deleted disk opens nothing, or another disk.
-  const std::string export_name =
-      disk.has_deleted_at_ns()
-          ? fmt::format("{}@{}", disk::format_qualified_name(disk.name(), disk.id()),
-                        details.last_sequence())
-          : disk.name();
+  if (!disk.has_deleted_at_ns()) return disk.name();
+  return fmt::format("{}@{}", disk::format_qualified_name(disk.name(), disk.id()),
+                     details.last_sequence());
+}
+
+std::string format_nbd_uri(const Session& session, const admin::DiskDetails& details) {
   return fmt::format("{}://{}/{}", session.tls == nullptr ? "nbd" : "nbds",
-                     details.nbd_addresses().empty() ? "" : details.nbd_addresses(0), export_name);
+                     details.nbd_addresses().empty() ? "" : details.nbd_addresses(0),
+                     get_export_name(details));
 }
 
 Json convert_to_json(const Session& session, const admin::DiskDetails& details) {
@@ -44,6 +48,8 @@ Json convert_to_json(const Session& session, const admin::DiskDetails& details) 
                 {"oldest_sequence", details.oldest_sequence()},
                 {"oldest_time", format_time_ns(details.oldest_time_ns())},
                 {"nbd_uri", format_nbd_uri(session, details)}});
+  const auto gateway_uri = format_gateway_uri(session.config, get_export_name(details));
+  value["gateway_uri"] = gateway_uri ? Json(*gateway_uri) : Json();
   return value;
 }
 
@@ -88,9 +94,14 @@ Task<Status> print_disk_details(Session& session, std::string name) {
   query.set_measure_disk(name);
   VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await session.admin.run_query(query));
   const admin::DiskDetails& details = response.details();
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const disk::AttachmentReport attachments,
+      co_await query_attachments(
+          session, disk::format_qualified_name(details.disk().name(), details.disk().id())));
   if (session.is_json) {
     Json value = convert_to_json(session, details);
     value.update(convert_activity_to_json(details.disk()));
+    value.update(convert_attachments_to_json(attachments));
     value.update({{"live_bytes", details.live_bytes()},
                   {"live_bytes_is_estimate", details.is_live_bytes_estimate()},
                   {"history_bytes", details.history_bytes()}});
@@ -117,7 +128,10 @@ Task<Status> print_disk_details(Session& session, std::string name) {
       {"owner", format_owner(disk)},
       {"NBD URI", format_nbd_uri(session, details)},
   };
+  if (const auto uri = format_gateway_uri(session.config, get_export_name(details)))
+    rows.push_back({"gateway URI", *uri});
   if (!disk.is_image()) std::ranges::move(format_activity_rows(disk), std::back_inserter(rows));
+  std::ranges::move(format_attachment_rows(attachments), std::back_inserter(rows));
   print_table(rows);
   co_return Status();
 }

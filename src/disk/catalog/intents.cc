@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "base/safety_rule.h"
+#include "disk/catalog/attachment_ids.h"
 #include "meta/transaction_runner.h"
 
 namespace varve::disk {
@@ -13,7 +14,12 @@ std::string get_intent_prefix(std::string_view operation_id) {
 }
 
 // record has just begun an epoch, in which no attachment id has been allocated.
-void revoke_attachments(DiskRecord& record) { record.set_first_writable_epoch(record.epoch()); }
+void revoke_attachments(DiskRecord& record) {
+  uint32_t index = 0;
+  replace_named_attachments(record, get_oldest_valid_id(record),
+                            [&] { return make_session_id(DiskEpoch{record.epoch()}, index++); });
+  record.set_first_writable_epoch(record.epoch());
+}
 
 void apply_intent(DiskRecord& record, const Intent& intent) {
   record.set_head(intent.disk().head());

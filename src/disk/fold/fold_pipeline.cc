@@ -352,13 +352,13 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
   const bool is_shared = disk.get_settings().is_shared();
   std::erase_if(fold.attachments.last_request_numbers, [&](const auto& entry) {
-    return has_detached(disk.attachments.get_state(), entry.first);
+    return has_detached(disk.attachments.get_state(), entry.first, is_shared);
   });
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const auto& [header, payload] = disk.unfolded.get_entry(sequence);
-    if (!is_shared || !has_detached(disk.attachments.get_state(), header.session_id)) {
+    if (!is_shared || !has_detached(disk.attachments.get_state(), header.session_id, is_shared)) {
       record_entry(fold.attachments, header, is_shared);
     }
     history::HistoryEntry entry{.sequence = sequence,

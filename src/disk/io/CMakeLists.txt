@@ -1,1 +1,1 @@
-varve_add_library(varve_disk_ownership)
+varve_add_library(varve_disk_compat varve_disk_ownership)

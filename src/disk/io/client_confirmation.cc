@@ -30,9 +30,9 @@ std::optional<MonotonicTime> find_probe_deadline(OwnedDisk& disk, Predicate pred
 
 }  // namespace
 
-ClientConfirmation::ClientConfirmation(OwnedDisk& disk, SessionId id, bool is_resumption)
+ClientConfirmation::ClientConfirmation(OwnedDisk& disk, SessionRank rank, bool is_resumption)
     : disk_(disk),
-      id_(id),
+      rank_(rank),
       confirmed_sequence_(is_resumption ? SequenceNumber{} : disk.unfolded.get_last_sequence()) {}
 
 std::optional<MonotonicTime> ClientConfirmation::find_blocking_probe() const {
@@ -42,13 +42,13 @@ std::optional<MonotonicTime> ClientConfirmation::find_blocking_probe() const {
 }
 
 bool ClientConfirmation::needs_probe() const {
-  const bool has_newer_attachment = disk_.attachments.get_newest_id() > confirmed_id_;
+  const bool has_newer_session = disk_.attachments.get_newest_id() > confirmed_id_;
   const bool needs_proof =
       disk_.get_settings().is_shared()
-          ? (has_newer_attachment || has_unconfirmed_overlap()) &&
+          ? (has_newer_session || has_unconfirmed_overlap()) &&
                 is_rule_enforced("disk.shared_write_needs_connected_client")
-          : has_newer_attachment && is_rule_enforced("disk.older_write_needs_connected_client");
-  return needs_proof && probe_client_ && !disk_.attachments.is_fenced(id_);
+          : has_newer_session && is_rule_enforced("disk.older_write_needs_connected_client");
+  return needs_proof && probe_client_ && !disk_.attachments.is_fenced(rank_);
 }
 
 bool ClientConfirmation::has_unconfirmed_overlap() const {

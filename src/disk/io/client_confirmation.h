@@ -8,13 +8,13 @@ namespace varve::disk {
 // Keeps a delayed write of a client that has closed its connection from being applied after that
 // client, or its successor, has continued on another one. A write needs proof that its client was
 // still connected
-//   - after the newest attachment opened, and
-//   - on a shared disk, after another attachment last wrote to its range.
-// While a probe obtains that proof, new attachments and overlapping writes wait, so that one probe
+//   - after the newest session opened, and
+//   - on a shared disk, after another session last wrote to its range.
+// While a probe obtains that proof, new sessions and overlapping writes wait, so that one probe
 // suffices. Thread: the stream's event loop.
 class ClientConfirmation {
  public:
-  ClientConfirmation(OwnedDisk& disk, SessionId id, bool is_resumption);
+  ClientConfirmation(OwnedDisk& disk, SessionRank rank, bool is_resumption);
 
   // Without a probe, every write counts as confirmed.
   void set_probe(exports::Attachment::ClientProbe probe) { probe_client_ = std::move(probe); }
@@ -26,17 +26,18 @@ class ClientConfirmation {
   // Returns true if the write may be sequenced now, whatever needs_probe returns.
   Task<Result<bool>> run_probe();
 
-  // A new attachment calls this before its client can read.
+  // A new session calls this before its client can read.
   Task<> wait_for_earlier_probes() const;
 
  private:
   bool has_unconfirmed_overlap() const;
 
   OwnedDisk& disk_;
-  const SessionId id_;
+  const SessionRank rank_;
+  const SessionId id_ = rank_.session_id;
   exports::Attachment::ClientProbe probe_client_;
   ByteRange range_;
-  // The client was connected when the disk had this attachment and this entry.
+  // The client was connected when the disk had this session and this entry.
   SessionId confirmed_id_ = id_;
   SequenceNumber confirmed_sequence_;
 };

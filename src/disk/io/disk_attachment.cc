@@ -1,7 +1,5 @@
 #include "disk/io/disk_attachment.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/safety_rule.h"
 #include "disk/fold/stored_payload.h"
 #include "disk/io/client_confirmation.h"
@@ -34,12 +32,10 @@ class DiskAttachment final : public ReadingAttachment {
   DiskAttachment(LocalDisk local, exports::ExportInfo info, const exports::AttachRequest& request)
       : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
         local_(std::move(local)),
-        confirmation_(disk_, get_info().session_id, request.resumed_session_id != SessionId{}) {
+        confirmation_(disk_, rank_, request.resumed_session_id != SessionId{}) {
     disk_.attachments.add(get_info().session_id, state_);
     state_.is_resumable = request.is_resumable;
-    state_.may_be_fenced_writer =
-        !request.is_resumable && disk_.attachments.has_lost_fenced_writer(
-                                     disk_.record.value, disk_.unfolded.get_last_sequence());
+    state_.attachment_id = rank_.attachment_id;
     state_.client_name = request.client_name;
     state_.client_address = request.client_address;
     state_.gateway_id = request.gateway_id;
@@ -101,7 +97,7 @@ class DiskAttachment final : public ReadingAttachment {
     const bool is_oversized = length >= options.max_disk_in_flight_bytes;
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
            stream_.context.runtime.get_monotonic_time() >= stream_.next_stored_write_time &&
-           !get_store().is_full() && !disk_.attachments.is_fenced(get_info().session_id);
+           !get_store().is_full() && !disk_.attachments.is_fenced(rank_);
   }
 
   Task<Buffer> store_payload(Buffer payload) override {
@@ -120,8 +116,7 @@ class DiskAttachment final : public ReadingAttachment {
     const SessionId id = get_info().session_id;
     VARVE_RETURN_IF_ERROR(state_.close_reason);
     VARVE_CHECK(disk_.accepts_writes(), "disk_id={} got a write without admission", disk_.get_id());
-    if (disk_.attachments.is_fenced(id)) return make_fenced_error(disk_);
-    if (state_.may_be_fenced_writer) return refuse_possible_reconnection();
+    if (disk_.attachments.is_fenced(rank_)) return make_fenced_error(disk_);
     // After the fence: a resent write may have been applied before a restore shrank the disk.
     VARVE_RETURN_IF_ERROR(check_range(request.offset, request.length));
     if (is_request_applied(disk_.attachments.get_state(), id, request.request_number)) {
@@ -139,14 +134,17 @@ class DiskAttachment final : public ReadingAttachment {
         !request.reference.empty() &&
         (get_reference_header(request.reference).gc_epoch == stream_.gc_epoch ||
          !is_rule_enforced("disk.reference_needs_current_epoch"));
-    const log::EntryHeader header{.operation = request.operation,
-                                  .session_id = id,
-                                  .request_number = request.request_number,
-                                  .offset = request.offset,
-                                  .length = request.length,
-                                  .has_reference = has_reference,
-                                  .has_floor = has_floor_ && stream_.context.membership.has_version(
-                                                                 meta::ClusterVersion::v3)};
+    const log::EntryHeader header{
+        .operation = request.operation,
+        .session_id = id,
+        .joined_attachment_id = get_joined_attachment_id(disk_.attachments.get_state(), rank_,
+                                                         disk_.get_settings().is_shared()),
+        .request_number = request.request_number,
+        .offset = request.offset,
+        .length = request.length,
+        .has_reference = has_reference,
+        .has_floor =
+            has_floor_ && stream_.context.membership.has_version(meta::ClusterVersion::v3)};
     return last_sequence_ = local_.stream->append_entry(
                disk_, header, has_reference ? request.reference : request.payload,
                classify_write(request));
@@ -190,18 +188,6 @@ class DiskAttachment final : public ReadingAttachment {
  private:
   const history::BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
   Status get_close_reason() const override { return state_.close_reason; }
-
-  // QEMU does not show the message of an error, so the first refusal is logged too.
-  Status refuse_possible_reconnection() {
-    Status status = make_error(
-        StatusCode::kPermissionDenied,
-        "this connection may be that of a writer that a restore or replay of '{}' has fenced; stop "
-        "that writer, and then use a gateway or restore the disk in place again",
-        get_info().canonical_name);
-    if (!std::exchange(has_logged_refusal_, true))
-      spdlog::warn("refusing writes peer={} reason=\"{}\"", state_.client_address, status);
-    return status;
-  }
 
   Task<Status> wait_until_writable() {
     while (state_.close_reason.ok()) {
@@ -287,15 +273,56 @@ class DiskAttachment final : public ReadingAttachment {
   LocalDisk local_;
   StreamState& stream_ = local_.stream->get_state();
   OwnedDisk& disk_ = *local_.disk;
-  OpenAttachment state_;
+  const SessionRank rank_{get_info().attachment_id, get_info().session_id};
+  OpenSession state_;
   WriteClassifier classifier_;
   log::WriteClass last_write_class_ = log::WriteClass::synchronous;
   uint64_t streamed_bytes_ = 0;
-  bool has_floor_ = false;  // The client has sent a floor, and the last one was applied.
-  bool has_logged_refusal_ = false;
+  bool has_floor_ = false;          // The client has sent a floor, and the last one was applied.
   SequenceNumber last_sequence_{};  // Of this connection's last entry.
   ClientConfirmation confirmation_;
 };
+
+Status check_no_named_attachment(const OwnedDisk& disk) {
+  if (disk.attachments.is_attaching()) return absl::UnavailableError("the disk is being attached");
+  for (const NamedAttachment& named : disk.record.value.named_attachments()) {
+    if (disk.attachments.is_revoked(AttachmentId{named.id()}) ||
+        !is_rule_enforced("disk.named_attachment_excludes_plain_names")) {
+      continue;
+    }
+    return make_error(StatusCode::kPermissionDenied,
+                      "'{0}' is attached to host={1}; use the export name that `varve disk info "
+                      "{0}` lists, read '{0}@now', or run `varve disk detach`",
+                      disk.record.value.name(), named.host());
+  }
+  return {};
+}
+
+// Returns the rank of the session that request opens or resumes.
+Result<SessionRank> admit_session(OwnedDisk& disk, const exports::AttachRequest& request,
+                                  const JoinCheck& authorize_join) {
+  const AttachmentId joined_id = request.joined_attachment_id;
+  const bool is_resumption = request.resumed_session_id != SessionId{};
+  if (!is_resumption && joined_id == AttachmentId{}) {
+    VARVE_RETURN_IF_ERROR(check_no_named_attachment(disk));
+    return make_first_rank(disk.attachments.allocate_id());
+  }
+  SessionRank rank =
+      is_resumption ? make_first_rank(request.resumed_session_id) : make_first_rank(joined_id);
+  if (joined_id != AttachmentId{}) rank.attachment_id = joined_id;
+  const DiskRecord& record = disk.record.value;
+  if (authorize_join) VARVE_RETURN_IF_ERROR(authorize_join(record));
+  if (rank.session_id > disk.attachments.get_newest_id()) {
+    return make_error(StatusCode::kPermissionDenied, "'{}' never had session_id={:#x}",
+                      record.name(), rank.session_id);
+  }
+  // A session that only a newer one of its attachment has fenced can still read.
+  if (disk.attachments.is_revoked(rank.attachment_id)) return make_fenced_error(disk);
+  if (!authorize_join)
+    VARVE_RETURN_IF_ERROR(check_resumption_secret(record, rank, request.resumption_secret));
+  if (!is_resumption) rank.session_id = disk.attachments.allocate_id();
+  return rank;
+}
 
 }  // namespace
 
@@ -308,10 +335,10 @@ exports::ExportInfo make_export_info(const DiskRecord& record) {
 }
 
 Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
-    LocalDisk local, exports::AttachRequest request) {
+    LocalDisk local, exports::AttachRequest request, JoinCheck authorize_join) {
   const SessionId resumed_id = request.resumed_session_id;
   OwnedDisk& disk = *local.disk;
-  // A restore or a replay chooses its fence before it commits. An attachment that opened in between
+  // A restore or a replay chooses its fence before it commits. A session that opened in between
   // would read the former state, and remain writable.
   while (resumed_id == SessionId{} && !disk.accepts_writes() && !disk.is_closed() &&
          is_rule_enforced("disk.attachment_waits_for_operation")) {
@@ -320,21 +347,14 @@ Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
   if (disk.is_closed()) co_return absl::UnavailableError("the disk has left this server");
   if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
   exports::ExportInfo info = make_export_info(disk.record.value);
-  if (resumed_id == SessionId{}) {
-    info.session_id = disk.attachments.allocate_id(request.resumption_secret.has_value());
-  } else if (resumed_id > disk.attachments.get_newest_id()) {
-    co_return make_error(StatusCode::kPermissionDenied, "'{}' never had session_id={:#x}",
-                         info.canonical_name, resumed_id);
-  } else if (disk.attachments.is_fenced(resumed_id)) {
-    co_return make_fenced_error(disk);
-  } else {
-    VARVE_CO_RETURN_IF_ERROR(
-        check_resumption_secret(disk.record.value, resumed_id, request.resumption_secret));
-    info.session_id = resumed_id;
-  }
+  VARVE_CO_ASSIGN_OR_RETURN(const SessionRank rank, admit_session(disk, request, authorize_join));
+  info.attachment_id = rank.attachment_id;
+  info.session_id = rank.session_id;
   info.has_floors = true;
-  info.resumption_secret = derive_resumption_secret(disk.record.value, info.session_id);
-  info.last_request_number = get_last_request_number(disk.attachments.get_state(), info.session_id);
+  info.resumption_secret = derive_resumption_secret(disk.record.value, rank);
+  if (!disk.attachments.is_fenced(rank))
+    info.last_request_number =
+        get_last_request_number(disk.attachments.get_state(), info.session_id);
   auto attachment = std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
   if (resumed_id == SessionId{})
     VARVE_CO_RETURN_IF_ERROR(co_await attachment->wait_for_earlier_writes());

@@ -1,7 +1,5 @@
 #include "disk/io/snapshot_attachment.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "disk/io/reading_attachment.h"
 #include "disk/io/snapshot_rate_limiter.h"
 
@@ -27,14 +25,11 @@ class SnapshotAttachment final : public ReadingAttachment {
       : ReadingAttachment(holder->get_state().context.store, std::move(info)),
         block_map_(std::move(block_map)),
         pin_(std::move(pin)),
-        holder_(std::move(holder)) {
-    reader_.session_id = get_info().session_id;
-    rate_limiter_->add_reader(reader_);
-  }
+        holder_(std::move(holder)) {}
 
   bool has_rate_limit() const override { return rate_limiter_->has_limits(); }
   Task<Status> wait_for_rate_limit(uint64_t payload_size) override {
-    co_await rate_limiter_->wait_for_allowance(reader_, payload_size);
+    co_await rate_limiter_->wait_for_allowance(payload_size);
     co_return Status();
   }
 
@@ -61,17 +56,11 @@ class SnapshotAttachment final : public ReadingAttachment {
   }
   bool is_immutable() const override { return true; }
   Task<Result<BufferChain>> try_read(ByteRange range) override {
-    return count_running_request(read_with_patches(range, {}));
+    return read_with_patches(range, {});
   }
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
       ByteRange range, size_t max_extent_count) override {
-    return count_running_request(read_allocation(*block_map_, range, {}, max_extent_count));
-  }
-  template <typename T>
-  Task<T> count_running_request(Task<T> request) {
-    ++reader_.running_request_count;
-    const absl::Cleanup remove_request = [this] { --reader_.running_request_count; };
-    co_return co_await request;
+    return read_allocation(*block_map_, range, {}, max_extent_count);
   }
 
   std::unique_ptr<history::BlockMap> block_map_;
@@ -79,7 +68,6 @@ class SnapshotAttachment final : public ReadingAttachment {
   std::shared_ptr<OwnedStream> holder_;
   const std::shared_ptr<SnapshotRateLimiter> rate_limiter_ =
       get_rate_limiter(holder_->get_state(), get_info().disk_id);
-  SnapshotRateLimiter::Reader reader_;
 };
 
 }  // namespace

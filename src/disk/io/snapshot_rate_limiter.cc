@@ -1,7 +1,5 @@
 #include "disk/io/snapshot_rate_limiter.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include <set>
 
 #include "disk/catalog/catalog.h"
@@ -18,22 +16,13 @@ SnapshotRateLimiter::SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id)
   tasks_.spawn(follow_limits());
 }
 
-bool SnapshotRateLimiter::is_attachment_throttled(SessionId session_id) const {
-  return std::ranges::any_of(readers_, [&](const Reader& reader) {
-    return reader.session_id == session_id && reader.waiting_request_count > 0 &&
-           reader.running_request_count == 0;
-  });
-}
-
 bool SnapshotRateLimiter::has_limits() {
   has_request_.notify_all();
   return !has_tried_loading_ || RateLimiter::has_limits(settings_);
 }
 
-Task<> SnapshotRateLimiter::wait_for_allowance(Reader& reader, uint64_t byte_count) {
+Task<> SnapshotRateLimiter::wait_for_allowance(uint64_t byte_count) {
   while (!has_tried_loading_) co_await has_changed_.wait();
-  ++reader.waiting_request_count;
-  const absl::Cleanup remove_request = [&] { --reader.waiting_request_count; };
   RateLimiter::Reservation reservation(limiter_, byte_count);
   while (true) {
     const MonotonicTime now = Scheduler::get_current().get_monotonic_time();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/session_id.h"
 #include "disk/state/rate_limiter.h"
 #include "meta/meta_store.h"
 #include "runtime/task_group.h"
@@ -12,23 +11,11 @@ namespace varve::disk {
 // limits and the pins are read from etcd once a second. Thread: the stream's event loop.
 class SnapshotRateLimiter {
  public:
-  // The requests of one attachment.
-  struct Reader : ListHook {
-    SessionId session_id{};
-    size_t waiting_request_count = 0;
-    size_t running_request_count = 0;
-  };
-
   SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id);
-
-  // reader is listed until it is destroyed.
-  void add_reader(Reader& reader) { readers_.push_back(reader); }
-  // Whether the limits alone keep the attachment from replying.
-  bool is_attachment_throttled(SessionId session_id) const;
 
   // Call it for each request.
   bool has_limits();
-  Task<> wait_for_allowance(Reader& reader, uint64_t byte_count);
+  Task<> wait_for_allowance(uint64_t byte_count);
 
  private:
   // limiter_ has the disk's whole limits, and a clock that runs share_count_ times slower. A change
@@ -45,7 +32,6 @@ class SnapshotRateLimiter {
   MonotonicTime base_time_ = Scheduler::get_current().get_monotonic_time();
   MonotonicTime base_share_time_ = base_time_;  // The clock of limiter_ up to base_time_.
   RateLimiter limiter_;
-  IntrusiveList<Reader> readers_;
   bool has_tried_loading_ = false;
   Condition has_changed_;
   Condition has_request_;

@@ -21,7 +21,7 @@ DiskActivity summarize_disk(OwnedDisk& disk, MonotonicTime now) {
     client.set_address(attachment->client_address);
     client.set_is_gateway(attachment->is_resumable);
     client.set_has_written(attachment->has_written);
-    client.set_is_fenced(disk.attachments.is_fenced(id));
+    client.set_is_fenced(disk.attachments.is_fenced({attachment->attachment_id, id}));
   }
   return activity;
 }

@@ -6,6 +6,7 @@
 #include "disk/balance/orphan_recovery.h"
 #include "disk/catalog/disk_record.pb.h"
 #include "disk/catalog/disk_roots.h"
+#include "disk/operations/attachment_admin.h"
 #include "disk/operations/cut.h"
 #include "disk/operations/disk_creator.h"
 #include "disk/operations/disk_deletion.h"
@@ -102,6 +103,23 @@ class DiskAdmin {
   Task<Result<std::vector<SnapshotRecord>>> snapshot_group(std::string group_name, std::string name,
                                                            meta::OperationGuard guard = {}) {
     return create_group_snapshot(server_, std::move(group_name), std::move(name), std::move(guard));
+  }
+
+  // See attachment_admin.h.
+  Task<Result<exports::AttachmentName>> attach_disk(std::string name, OwnerRequest::Attach request,
+                                                    meta::OperationGuard guard = {}) {
+    return create_named_attachment(server_, std::move(name), std::move(request), std::move(guard));
+  }
+  Task<Result<NamedAttachment>> detach_disk(exports::AttachmentName name, bool is_forced,
+                                            meta::OperationGuard guard = {}) {
+    return remove_named_attachment(server_, std::move(name), is_forced, std::move(guard));
+  }
+  Task<Result<AttachmentReport>> report_attachments(std::string name) {
+    return disk::report_attachments(server_, std::move(name));
+  }
+  Task<Result<std::vector<std::string>>> unblock_origins(std::string name, std::string origin,
+                                                         meta::OperationGuard guard = {}) {
+    return disk::unblock_origins(server_, std::move(name), std::move(origin), std::move(guard));
   }
 
   // After more than two losses: see loss_acceptance.h.

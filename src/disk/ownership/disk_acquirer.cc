@@ -145,7 +145,7 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
     if (has_entries) *disk->record.value.add_fenced_streams() = fenced_stream;
   }
   // A client that resumed would find its acknowledged writes gone, or omit those that failed.
-  disk->attachments.fence_below(get_recorded_fence(disk->record.value));
+  disk->attachments.apply_record(disk->record.value);
   co_return disk;
 }
 

@@ -58,7 +58,7 @@ Task<Status> HoldResolver::try_end_hold(const LocalDisk& local) {
   VARVE_CO_RETURN_IF_ERROR(co_await local.stream->update_record(disk, std::move(record)));
   // Nothing runs between the change of disk.record and this.
   if (update) {
-    disk.attachments.begin_epoch(disk.record.value);
+    disk.attachments.apply_record(disk.record.value);
     disk.apply_update(*std::move(update));
   }
   disk.changed.notify_all();

@@ -53,12 +53,11 @@ std::vector<NodeId> list_successors(meta::NodeContext context, NodeId node_id) {
 
 Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
                                          const log::StreamRecord& stream, DiskId disk_id,
-                                         Duration timeout, SessionId session_id) {
+                                         Duration timeout) {
   ProbeRequest request;
   request.set_stream_id(get_value(stream_id));
   request.set_thread_index(stream.thread_index());
   request.set_disk_id(get_value(disk_id));
-  request.set_session_id(get_value(session_id));
   return call_server_node<ProbeResponse>(context, NodeId{stream.node_id()}, probe_method,
                                          std::move(request), timeout);
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "base/session_id.h"
 #include "disk/protocol/owner_protocol.pb.h"
 #include "log/stream_record.pb.h"
 #include "meta/change_claim.h"
@@ -39,6 +38,6 @@ std::vector<NodeId> list_successors(meta::NodeContext context, NodeId node_id);
 // Asks the writer of a stream about it.
 Task<Result<ProbeResponse>> probe_stream(meta::NodeContext context, StreamId stream_id,
                                          const log::StreamRecord& stream, DiskId disk_id,
-                                         Duration timeout, SessionId session_id = {});
+                                         Duration timeout);
 
 }  // namespace varve::disk

@@ -7,11 +7,11 @@
 #include "disk/catalog/snapshots.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/disk_attachment.h"
+#include "disk/io/session_admission.h"
 #include "disk/io/snapshot_attachment.h"
-#include "disk/io/snapshot_rate_limiter.h"
-#include "disk/io/snapshot_resumption.h"
 #include "disk/ownership/owner_relay.h"
 #include "disk/server/owner_operations.h"
+#include "exports/attachment_name.h"
 #include "exports/snapshot_session_id.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
@@ -78,7 +78,8 @@ Task<Result<SequenceNumber>> resolve_point(ServerContext& context, const Resolve
 bool is_repeatable(const OwnerRequest& request) {
   // Otherwise the failure of one owner would abort the restores of all other disks.
   if (request.has_hold()) return is_rule_enforced("disk.hold_is_repeated_at_next_owner");
-  return !request.has_restore() && !request.has_replay() && !request.has_resize();
+  return !request.has_restore() && !request.has_replay() && !request.has_resize() &&
+         !request.has_attach() && !request.has_detach();
 }
 
 Task<Result<ResolvedVersion>> resolve_snapshot(ServerContext& context, DiskRecord record,
@@ -119,31 +120,46 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
     co_return co_await resume_snapshot(std::move(request));
   }
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
-  locate_request.is_resumption = request.resumed_session_id != SessionId{};
+  locate_request.is_resumption = request.resumed_disk_id != DiskId{};
   locate_request.is_resumable = request.is_resumable;
-  if (!locate_request.is_resumption) {
+  locate_request.takes_idle_disk = !locate_request.is_resumption;
+  if (!locate_request.is_resumption &&
+      exports::AttachmentName::has_attachment(request.export_name)) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto name, exports::AttachmentName::parse(request.export_name));
+    locate_request.disk_id = name.disk_id;
+  }
+  if (locate_request.disk_id == DiskId{}) {
     VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
     VARVE_CO_RETURN_IF_ERROR(
         exports::check_authorized_disk(request.authorized_disk_id, DiskId{version.record.id()}));
-    if (!version.is_live_disk()) {
-      const SessionId id{request.is_resumable ? context_.runtime.get_random() | snapshot_session_bit
-                                              : 0};
-      co_return co_await attach_snapshot(std::move(version), id, /*is_resumption=*/false);
-    }
+    if (!version.is_live_disk())
+      co_return co_await open_snapshot_session(std::move(version), std::move(request));
     locate_request.disk_id = DiskId{version.record.id()};
-    locate_request.takes_idle_disk = true;
   } else if (context_.meta.lacks_etcd()) {
     // Only the owner can serve without etcd, so a prompt refusal sends the gateway on to it.
-    const auto thread = context_.thread_assignment.find_owning_thread(request.resumed_disk_id);
+    const auto thread = context_.thread_assignment.find_owning_thread(locate_request.disk_id);
     if (!thread) co_return absl::UnavailableError("this node cannot reach etcd");
     if (*thread != context_.thread_index) co_return exports::LocalOwner{*thread};
   }
   VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await locator_.locate_disk(locate_request));
   if (const auto* remote = std::get_if<exports::RemoteOwner>(&location)) co_return *remote;
   if (const auto* thread = std::get_if<exports::LocalOwner>(&location)) co_return *thread;
-  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<exports::Attachment> attachment,
-                            co_await open_disk_attachment(std::get<LocalDisk>(location), request));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      std::unique_ptr<exports::Attachment> attachment,
+      co_await open_live_session(std::get<LocalDisk>(location), request, origins_));
   co_return std::move(attachment);
+}
+
+Task<Result<exports::AttachResult>> DiskServer::open_snapshot_session(
+    NamedVersion version, exports::AttachRequest request) {
+  const SessionId id{request.is_resumable ? context_.runtime.get_random() | snapshot_session_bit
+                                          : 0};
+  VARVE_CO_ASSIGN_OR_RETURN(
+      exports::AttachResult result,
+      co_await attach_snapshot(std::move(version), id, /*is_resumption=*/false));
+  exports::Attachment& session = *std::get<std::unique_ptr<exports::Attachment>>(result);
+  VARVE_CO_RETURN_IF_ERROR(co_await admit_read_only_session(std::move(request), session, origins_));
+  co_return result;
 }
 
 Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion version,
@@ -158,6 +174,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<history::BlockMap> block_map, std::move(opened_map));
   exports::ExportInfo info =
       make_snapshot_info(version.name, version.point, pinned.version, *block_map);
+  info.attachment_id = AttachmentId{get_value(session_id)};
   info.session_id = session_id;
   co_return open_snapshot_attachment(std::move(info), std::move(block_map), std::move(pinned.pin),
                                      std::move(pinned.holder));
@@ -185,10 +202,6 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
           static_cast<uint32_t>((context_.thread_index + 1) % thread_count)};
     }
   } else {
-    if (request.owner_unresponsive_duration == Duration::zero()) {
-      VARVE_CO_RETURN_IF_ERROR(co_await check_snapshot_is_not_throttled(
-          context_, disk_id, request.resumed_session_id, holder->get_id()));
-    }
     pin = co_await retry_with_backoff(timeout, [&](bool) {
       return pins_.copy_pin(disk_id, request.resumed_session_id, holder->get_id());
     });
@@ -213,6 +226,7 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
       auto block_map, co_await snapshot_maps_.open_block_map(disk_id, std::move(head),
                                                              SequenceNumber{record.sequence()}));
   exports::ExportInfo info{.disk_id = request.resumed_disk_id,
+                           .attachment_id = AttachmentId{get_value(request.resumed_session_id)},
                            .session_id = request.resumed_session_id,
                            .size_bytes = block_map->get_size_bytes(),
                            .is_read_only = true,
@@ -222,6 +236,10 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
 }
 
 Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export_name) {
+  if (exports::AttachmentName::has_attachment(export_name)) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto name, exports::AttachmentName::parse(export_name));
+    export_name = format_qualified_name(name.disk_name, get_value(name.disk_id));
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const NamedVersion named, co_await find_export(std::move(export_name)));
   if (std::holds_alternative<LatestPoint>(named.point)) co_return make_export_info(named.record);
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
@@ -363,12 +381,6 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   response.set_is_stream_alive(true);
   response.set_stall_ns(stream->get_state().writer->get_stall_duration().count());
   response.set_lacks_etcd(context_.meta.lacks_etcd());
-  const auto& limiters = stream->get_state().snapshot_rate_limiters;
-  if (const auto entry = limiters.find(DiskId{request.disk_id()}); entry != limiters.end()) {
-    const std::shared_ptr<SnapshotRateLimiter> limiter = entry->second.lock();
-    response.set_is_attachment_throttled(
-        limiter && limiter->is_attachment_throttled(SessionId{request.session_id()}));
-  }
   // A disk that was never attached here was just moved here, and its client is on the way.
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(DiskId{request.disk_id()});
   response.set_is_disk_idle(

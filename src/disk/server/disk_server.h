@@ -2,6 +2,7 @@
 
 #include "disk/catalog/disk_point.h"
 #include "disk/catalog/head_pins.h"
+#include "disk/io/origin_table.h"
 #include "disk/io/snapshot_map_loader.h"
 #include "disk/ownership/disk_locator.h"
 
@@ -35,6 +36,7 @@ class DiskServer final : public exports::ExportProvider {
   ServerContext& get_context() { return context_; }
   StreamSupervisor& get_streams() { return streams_; }
   DiskAcquirer& get_acquirer() { return acquirer_; }
+  OriginTable& get_origins() { return origins_; }
   // The tasks that other threads start on this one.
   TaskGroup& get_remote_tasks() { return remote_tasks_; }
 
@@ -73,6 +75,8 @@ class DiskServer final : public exports::ExportProvider {
   };
 
   Task<Result<NamedVersion>> find_export(std::string export_name);
+  Task<Result<exports::AttachResult>> open_snapshot_session(NamedVersion version,
+                                                            exports::AttachRequest request);
   Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version, SessionId session_id,
                                                       bool is_resumption);
   Task<Result<exports::AttachResult>> resume_snapshot(exports::AttachRequest request);
@@ -88,6 +92,7 @@ class DiskServer final : public exports::ExportProvider {
   ServerContext context_;
   SnapshotMapLoader snapshot_maps_{history_, context_.options.history_cache_bytes};
   HeadPins pins_{context_.meta};
+  OriginTable origins_{context_};
   StreamSupervisor streams_{context_};
   HoldResolver holds_{context_};
   DiskAcquirer acquirer_{context_, holds_};

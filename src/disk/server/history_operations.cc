@@ -1,6 +1,7 @@
 #include "disk/server/history_operations.h"
 
 #include "base/safety_rule.h"
+#include "disk/compat/fenced_direct_clients.h"
 #include "disk/state/attachment_rules.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
@@ -18,6 +19,7 @@ struct NewEntries {
   std::vector<history::HistoryEntry> entries;  // Without sequence numbers and timestamps.
   uint64_t size_bytes = 0;                     // Of the disk afterwards.
   bool fences_attachments = false;
+  bool replaces_named_attachments = false;
 };
 
 // ObjectStore::retain also returns kNotFound while the holders of an object are unreachable. The
@@ -48,22 +50,18 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeC
   }
   VARVE_CO_RETURN_IF_ERROR(convert_retention_error(
       co_await meta::persist_change_time(state.context.meta, state.context.get_cluster_time())));
-  const size_t change_count = change.entries.size();
   history::AttachmentState attachments = disk.attachments.get_state();
-  if (change.fences_attachments) {
-    fence_attachments_below(attachments, disk.attachments.allocate_id());
-  }
+  if (change.fences_attachments) attachments = disk.attachments.prepare_revocation();
   VARVE_CO_RETURN_IF_ERROR(
       co_await publication.prepare_head(disk, std::move(change.entries), std::move(attachments)));
 
   DiskRecord record = disk.record.value;
   record.set_size_bytes(change.size_bytes);
-  if (change.fences_attachments) {
-    disk.attachments.copy_direct_writers_to(record, sequence);
-  } else if (!record.fenced_direct_writer_ids().empty() &&
-             record.fenced_direct_writer_sequence() + change_count == get_value(sequence)) {
-    record.set_fenced_direct_writer_sequence(get_value(sequence));  // A resize is no writer's.
+  if (change.replaces_named_attachments) {
+    replace_named_attachments(record, disk.attachments.get_state().fence.attachment_id,
+                              [&] { return disk.attachments.allocate_id(); });
   }
+  extend_direct_client_fence(record, disk.unfolded.get_last_sequence(), sequence);
   meta::Transaction transaction;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   claim.add_comparison(transaction);
@@ -112,8 +110,10 @@ Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber s
             .length = size_bytes,
             .restored_checkpoint = std::make_shared<history::Checkpoint>(std::move(checkpoint))};
         // A guest that is still running would write its cached state over the restored one.
-        co_return NewEntries{
-            {entry}, size_bytes, is_rule_enforced("disk.restore_fences_attachments")};
+        co_return NewEntries{{entry},
+                             size_bytes,
+                             is_rule_enforced("disk.restore_fences_attachments"),
+                             /*replaces_named_attachments=*/true};
       }));
   co_return Status();
 }

@@ -8,6 +8,7 @@
 #include "disk/protocol/owner_protocol.h"
 #include "disk/server/cut_pass.h"
 #include "disk/server/history_operations.h"
+#include "disk/server/named_attachments.h"
 #include "disk/state/attachment_rules.h"
 
 namespace varve::disk {
@@ -69,6 +70,12 @@ class OwnerOperation {
         co_return co_await change_settings(request.change_settings());
       case OwnerRequest::kRelease:
         co_return co_await release(request.release());
+      case OwnerRequest::kAttach:
+        co_return co_await attach_disk(stream_, disk_, request.attach(), claim_, response);
+      case OwnerRequest::kDetach:
+        co_return co_await detach_disk(stream_, disk_, request.detach(), claim_, response);
+      case OwnerRequest::kClearDirectClientFence:
+        co_return co_await clear_direct_client_fence(stream_, disk_, claim_);
       case OwnerRequest::kDeleteDisk:
         co_return co_await delete_disk(request.delete_disk());
       default:
@@ -161,24 +168,6 @@ class OwnerOperation {
     co_return (co_await context_.meta.get_current(std::move(keys))).status();
   }
 
-  // A release would close such a connection, after which no new client without a gateway could
-  // write: it could be the reconnection.
-  Status check_no_fenced_direct_connection() const {
-    const DiskRecord& record = disk_.record.value;
-    if (SequenceNumber{record.fenced_direct_writer_sequence()} !=
-        disk_.unfolded.get_last_sequence())
-      return {};
-    for (const auto& [id, attachment] : disk_.attachments.get_open()) {
-      if (std::ranges::count(record.fenced_direct_writer_ids(), get_value(id)) == 0) continue;
-      return make_error(StatusCode::kFailedPrecondition,
-                        "a restore or replay of '{}' has fenced the connection of peer={} (a "
-                        "client, or a node that relays for one), whose loss would stop new clients "
-                        "without a gateway from writing; stop that client first",
-                        record.name(), attachment->client_address);
-    }
-    return {};
-  }
-
   // The next owner would count a writer as attached if the record omits its detachment. Writes are
   // blocked, so only the remaining writers can cause another excess during a fold.
   Task<Status> fold_excess_detachments() {
@@ -198,8 +187,6 @@ class OwnerOperation {
   }
 
   Task<Status> release(const OwnerRequest::Release& request) {
-    // Only `disk move` has a claim. A drain must not wait for a client.
-    if (!claim_.key.empty()) VARVE_CO_RETURN_IF_ERROR(check_no_fenced_direct_connection());
     VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
     if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
     const bool is_handover = stream_.get_handover().can_hand_over(disk_);
@@ -322,6 +309,9 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
                                  ? disk.unfolded.get_entry(sequence).header.timestamp
                                  : disk.history->get_head().last_timestamp;
   response.set_node_id(get_value(context.node_id));
+  response.set_oldest_valid_attachment_id(
+      get_value(disk.attachments.get_state().fence.attachment_id));
+  *response.mutable_last_refusal() = disk.attachments.get_last_refusal();
   response.set_head(serialize_hash(disk.history->get_head_hash()));
   response.set_last_sequence(get_value(sequence));
   response.set_last_timestamp_ns(timestamp.time_since_epoch().count());

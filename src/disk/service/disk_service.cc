@@ -39,6 +39,8 @@ DiskService::DiskService(std::vector<Thread> threads, rpc::RpcServer& rpc_server
       load_method, std::bind_front(&DiskService::handle_load_request, this));
   rpc_server.register_message_handler<ActivityRequest>(
       activity_method, std::bind_front(&DiskService::handle_activity_request, this));
+  rpc_server.register_message_handler<ConfirmationRequest>(
+      confirmation_method, std::bind_front(&DiskService::handle_confirmation, this));
   rpc_server.register_message_handler<MarkRequest>(
       mark_method, std::bind_front(&DiskService::handle_mark_request, this));
   rpc_server.register_message_handler<MaintenanceRequest>(
@@ -112,6 +114,13 @@ Task<Result<ActivityResponse>> DiskService::handle_activity_request(ActivityRequ
     }));
   }
   co_return response;
+}
+
+Task<Result<ConfirmationResponse>> DiskService::handle_confirmation(ConfirmationRequest request) {
+  // No thread knows a holder from a start with more threads.
+  co_return co_await run_on_server(
+      request.holder().thread_index() % servers_.size(),
+      [request](DiskServer& server) { return server.get_origins().confirm_holder(request); });
 }
 
 Task<Result<MarkResponse>> DiskService::handle_mark_request(MarkRequest request) {

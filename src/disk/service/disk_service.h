@@ -2,6 +2,7 @@
 
 #include "disk/operations/disk_admin.h"
 #include "disk/protocol/disk_activity.pb.h"
+#include "disk/protocol/origin_record.pb.h"
 #include "disk/protocol/owner_protocol.h"
 #include "disk/state/server_context.h"
 #include "disk/state/server_status.h"
@@ -39,6 +40,7 @@ class DiskService {
   Task<Result<OwnerResponse>> handle_owner_request(OwnerRequest request);
   Task<Result<LoadResponse>> handle_load_request(LoadRequest request);
   Task<Result<ActivityResponse>> handle_activity_request(ActivityRequest request);
+  Task<Result<ConfirmationResponse>> handle_confirmation(ConfirmationRequest request);
   Task<Result<MarkResponse>> handle_mark_request(MarkRequest request);
   Task<Result<MaintenanceResponse>> handle_maintenance(MaintenanceRequest request);
 

@@ -7,47 +7,35 @@
 
 namespace varve::disk {
 
-SessionId make_session_id(DiskEpoch epoch, uint32_t counter) {
-  return SessionId{uint64_t{get_value(epoch)} << 32 | counter};
+const NamedAttachment* find_named_attachment(const DiskRecord& record, AttachmentId id) {
+  const auto named =
+      std::ranges::find(record.named_attachments(), get_value(id), &NamedAttachment::id);
+  return named == record.named_attachments().end() ? nullptr : &*named;
 }
 
-bool has_resumption_secret(SessionId id) {
-  const auto counter = static_cast<uint32_t>(get_value(id));
-  return counter > secret_counter_base && counter % 2 == 1;
+uint64_t derive_resumption_secret(const DiskRecord& record, SessionRank rank) {
+  if (!rank.is_joined() && !has_resumption_secret(rank.session_id)) return 0;
+  const bool is_named = find_named_attachment(record, rank.attachment_id) != nullptr;
+  const std::array<uint64_t, 4> words{record.id(), get_value(rank.session_id),
+                                      get_value(rank.attachment_id), is_named ? 1U : 0U};
+  const ByteSpan bytes = std::as_bytes(std::span(words).first(rank.is_joined() ? 4 : 2));
+  return std::max<uint64_t>(compute_keyed_checksum(ChecksumKey{record.attachment_key()}, bytes), 1);
 }
 
-uint64_t derive_resumption_secret(const DiskRecord& record, SessionId id) {
-  if (!has_resumption_secret(id)) return 0;
-  const std::array<uint64_t, 2> ids{record.id(), get_value(id)};
-  return std::max<uint64_t>(
-      compute_keyed_checksum(ChecksumKey{record.attachment_key()}, get_object_bytes(ids)), 1);
-}
-
-Status check_resumption_secret(const DiskRecord& record, SessionId id,
-                               std::optional<uint64_t> secret) {
-  if (!has_resumption_secret(id) || secret == derive_resumption_secret(record, id) ||
+Status check_resumption_secret(const DiskRecord& record, SessionRank rank, uint64_t secret) {
+  const uint64_t expected_secret = derive_resumption_secret(record, rank);
+  if (secret == expected_secret || expected_secret == 0 ||
       !is_rule_enforced("disk.resumption_needs_secret")) {
     return {};
   }
-  if (secret) {
-    return make_error(StatusCode::kPermissionDenied,
-                      "session_id={:#x} of '{}' belongs to another client", id, record.name());
-  }
-  return make_error(StatusCode::kUnavailable,
-                    "session_id={:#x} of '{}' is resumed only with its secret, which a gateway "
-                    "or relay of an older release does not send",
-                    id, record.name());
-}
-
-SessionId get_recorded_fence(const DiskRecord& record) {
-  const uint32_t first_writable_epoch =
-      is_rule_enforced("disk.deletion_fences_attachments") ? record.first_writable_epoch() : 0;
-  return make_session_id(DiskEpoch{std::max(record.loss_epoch(), first_writable_epoch)}, 0);
+  return make_error(StatusCode::kPermissionDenied,
+                    "attachment_id={:#x} of '{}' belongs to another client, or has been detached",
+                    rank.attachment_id, record.name());
 }
 
 history::AttachmentState apply_disk_record(history::AttachmentState state,
                                            const DiskRecord& record) {
-  fence_attachments_below(state, get_recorded_fence(record));
+  raise_fence(state, make_first_rank(get_oldest_valid_id(record)));
   for (const Detachment& detachment : record.detachments()) {
     const SessionId id{detachment.session_id()};
     if (get_last_request_number(state, id) == detachment.last_request_number())
@@ -58,7 +46,8 @@ history::AttachmentState apply_disk_record(history::AttachmentState state,
 
 bool has_tracked_writer(const history::AttachmentState& state, DiskEpoch first_tracked_epoch) {
   return first_tracked_epoch != DiskEpoch{} && !state.last_request_numbers.empty() &&
-         state.last_request_numbers.rbegin()->first >= make_session_id(first_tracked_epoch, 0);
+         get_value(state.last_request_numbers.rbegin()->first) >> 32 >=
+             get_value(first_tracked_epoch);
 }
 
 Status make_attached_writer_error(const DiskRecord& record) {
@@ -68,12 +57,17 @@ Status make_attached_writer_error(const DiskRecord& record) {
                     record.name());
 }
 
-bool is_attachment_fenced(const history::AttachmentState& state, SessionId id) {
-  return id < state.oldest_writable;
+bool is_session_fenced(const history::AttachmentState& state, SessionRank rank) {
+  if (!is_rule_enforced("disk.fence_orders_sessions"))
+    return is_attachment_revoked(state, rank.attachment_id);
+  return rank < state.fence;
 }
 
-bool has_detached(const history::AttachmentState& state, SessionId id) {
-  return !is_attachment_fenced(state, id) && !state.last_request_numbers.contains(id);
+// Only the session of the fence is a writer of a disk that is not shared.
+bool has_detached(const history::AttachmentState& state, SessionId id, bool is_disk_shared) {
+  const bool is_writable =
+      is_disk_shared ? id >= state.fence.session_id : id == state.fence.session_id;
+  return is_writable && !state.last_request_numbers.contains(id);
 }
 
 uint64_t get_last_request_number(const history::AttachmentState& state, SessionId id) {
@@ -87,21 +81,33 @@ bool is_request_applied(const history::AttachmentState& state, SessionId id,
   return request_number <= get_last_request_number(state, id);
 }
 
-void fence_attachments_below(history::AttachmentState& state, SessionId id) {
-  if (id <= state.oldest_writable) return;
-  state.oldest_writable = id;
-  state.last_request_numbers.erase(state.last_request_numbers.begin(),
-                                   state.last_request_numbers.lower_bound(id));
+void raise_fence(history::AttachmentState& state, SessionRank fence) {
+  if (fence <= state.fence) return;
+  std::erase_if(state.last_request_numbers, [&](const auto& writer) {
+    const bool is_former_fence = writer.first == state.fence.session_id;
+    return is_former_fence || writer.first < fence.session_id;
+  });
+  state.fence = fence;
+}
+
+AttachmentId get_joined_attachment_id(const history::AttachmentState& state, SessionRank rank,
+                                      bool is_disk_shared) {
+  const bool raises_fence = !is_disk_shared && rank != state.fence;
+  return raises_fence && rank.is_joined() && is_rule_enforced("disk.fence_orders_attachments")
+             ? rank.attachment_id
+             : AttachmentId{};
 }
 
 void record_entry(history::AttachmentState& state, const log::EntryHeader& entry,
                   bool is_disk_shared) {
+  SessionRank rank = make_first_rank(entry.session_id);
+  if (entry.joined_attachment_id != AttachmentId{}) rank.attachment_id = entry.joined_attachment_id;
+  if (entry.session_id == state.fence.session_id) rank = state.fence;
   // Otherwise a request that was stuck in an older connection could overwrite this entry.
-  if (!is_disk_shared && is_rule_enforced("disk.write_fences_older_attachments")) {
-    fence_attachments_below(state, entry.session_id);
-  }
+  if (!is_disk_shared && is_rule_enforced("disk.write_fences_older_attachments"))
+    raise_fence(state, rank);
   // The record's fence can precede recovered entries.
-  if (is_attachment_fenced(state, entry.session_id)) return;
+  if (rank < state.fence) return;
   auto& numbers = state.last_request_numbers;
   uint64_t& last_number = numbers[entry.session_id];
   last_number = std::max(last_number, entry.request_number);
@@ -111,7 +117,7 @@ void record_entry(history::AttachmentState& state, const log::EntryHeader& entry
   if (unnumbered != numbers.end()) {
     numbers.erase(unnumbered);
   } else {
-    fence_attachments_below(state, get_next(numbers.begin()->first));
+    raise_fence(state, make_first_rank(get_next(numbers.begin()->first)));
   }
 }
 

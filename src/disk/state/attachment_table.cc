@@ -6,54 +6,62 @@
 #include "base/safety_rule.h"
 
 namespace varve::disk {
-namespace {
-
-bool is_direct_writer(const OpenAttachment& attachment) {
-  return !attachment.is_resumable && (attachment.has_written || attachment.may_be_fenced_writer);
-}
-
-}  // namespace
 
 AttachmentTable::AttachmentTable(const DiskRecord& record, history::AttachmentState head_state,
                                  Condition& disk_changed)
     : epoch_(DiskEpoch{record.epoch()}),
       first_tracked_epoch_(DiskEpoch{record.first_tracked_epoch()}),
       state_(apply_disk_record(std::move(head_state), record)),
-      disk_changed_(disk_changed) {
+      disk_changed_(disk_changed),
+      last_refusal_(record.last_refusal()) {
+  apply_record(record);
   for (const Detachment& detachment : record.detachments()) {
     detachments_[SessionId{detachment.session_id()}] = {detachment.last_request_number()};
   }
 }
 
-void AttachmentTable::begin_epoch(const DiskRecord& record) {
-  epoch_ = DiskEpoch{record.epoch()};
-  fence_below(get_recorded_fence(record));
+void AttachmentTable::apply_record(const DiskRecord& record) {
+  if (std::exchange(epoch_, DiskEpoch{record.epoch()}) != DiskEpoch{record.epoch()})
+    allocated_count_ = 0;
+  raise_fence(make_first_rank(get_oldest_valid_id(record)));
+  // A restore gives its successors the first ids of the epoch that it begins.
+  for (const NamedAttachment& named : record.named_attachments()) {
+    while (get_value(get_newest_id()) < named.id()) allocate_id();
+  }
 }
 
-SessionId AttachmentTable::allocate_id(bool has_secret) {
-  if (has_secret) allocated_count_ = std::max(allocated_count_, secret_counter_base);
-  ++allocated_count_;
-  if (has_resumption_secret(get_newest_id()) != has_secret) ++allocated_count_;
-  return get_newest_id();
+history::AttachmentState AttachmentTable::prepare_revocation() {
+  history::AttachmentState state = state_;
+  disk::raise_fence(state, make_first_rank(allocate_id()));
+  return state;
 }
 
-void AttachmentTable::add(SessionId id, OpenAttachment& attachment) {
-  // A resumed attachment may have written under an earlier owner.
-  attachment.has_written = state_.last_request_numbers.contains(id);
-  if (OpenAttachment* previous = std::exchange(open_[id], &attachment)) {
-    attachment.has_written |= previous->has_written;
+void AttachmentTable::add(SessionId id, OpenSession& session) {
+  // A resumed session may have written under an earlier owner.
+  session.has_written = state_.last_request_numbers.contains(id);
+  if (OpenSession* previous = std::exchange(open_[id], &session)) {
+    session.has_written |= previous->has_written;
     close(*previous, absl::UnavailableError("another connection resumed this one"));
   }
 }
 
-void AttachmentTable::remove(SessionId id, const OpenAttachment& attachment, MonotonicTime now) {
+void AttachmentTable::remove(SessionId id, const OpenSession& session, MonotonicTime now) {
   const auto slot = open_.find(id);
-  if (slot != open_.end() && slot->second == &attachment) open_.erase(slot);
+  if (slot != open_.end() && slot->second == &session) open_.erase(slot);
   reset_idle_duration(now);
 }
 
+void AttachmentTable::end_sessions(AttachmentId id, const Status& reason) {
+  for (const auto& [session_id, session] : open_) {
+    if (session->attachment_id != id) continue;
+    close(*session, reason);
+    detach(session_id);
+  }
+  if (state_.fence.attachment_id == id) detach(state_.fence.session_id);
+}
+
 void AttachmentTable::close_all(const Status& reason) {
-  for (const auto& [id, attachment] : open_) close(*attachment, reason);
+  for (const auto& [id, session] : open_) close(*session, reason);
 }
 
 bool AttachmentTable::are_all_resumable() const {
@@ -71,18 +79,11 @@ void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_s
   if (entry.request_number == detached->second.last_request_number) {
     detach(entry.session_id);
   } else if (entry.request_number > detached->second.last_request_number) {
-    detachments_.erase(detached);  // The attachment was resumed, and writes again.
+    detachments_.erase(detached);  // The session was resumed, and writes again.
   }
 }
 
 void AttachmentTable::detach(SessionId id) {
-  const auto slot = open_.find(id);
-  if (slot != open_.end() && !slot->second->is_resumable) {
-    closed_direct_ids_.insert(get_value(id));
-    if (closed_direct_ids_.size() > max_detachment_count)
-      closed_direct_ids_.erase(closed_direct_ids_.begin());
-    if (writer_detached_ != nullptr) writer_detached_->notify_all();
-  }
   const auto writer = state_.last_request_numbers.extract(id);
   if (writer.empty() || !is_rule_enforced("disk.record_detachments")) return;
   detachments_[id] = {writer.mapped(), last_writer_sequence_};
@@ -103,18 +104,13 @@ void AttachmentTable::drop_folded_detachments(const history::DiskHead& head) {
 }
 
 bool AttachmentTable::has_detachments_missing_from(const DiskRecord& record) const {
-  const auto is_closed = [this](uint64_t id) { return closed_direct_ids_.contains(id); };
-  if (std::ranges::any_of(record.fenced_direct_writer_ids(), is_closed)) return true;
   return !std::ranges::includes(
       record.detachments(), std::views::keys(detachments_) | std::views::take(max_detachment_count),
       {}, [](const Detachment& detachment) { return SessionId{detachment.session_id()}; });
 }
 
 void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
-  auto& ids = *record.mutable_fenced_direct_writer_ids();
-  ids.erase(std::remove_if(ids.begin(), ids.end(),
-                           [this](uint64_t id) { return closed_direct_ids_.contains(id); }),
-            ids.end());
+  if (last_refusal_.time_ns() != 0) *record.mutable_last_refusal() = last_refusal_;
   record.clear_detachments();
   for (const auto& [id, writer] : detachments_ | std::views::take(max_detachment_count)) {
     Detachment& detachment = *record.add_detachments();
@@ -123,42 +119,27 @@ void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
   }
 }
 
-void AttachmentTable::copy_direct_writers_to(DiskRecord& record,
-                                             SequenceNumber last_sequence) const {
-  // A client that has only read has cached the former state, and may write after it reconnects.
-  std::vector<SessionId> ids;
-  for (const auto& [id, attachment] : open_) {
-    if (!attachment->is_resumable && !closed_direct_ids_.contains(get_value(id))) ids.push_back(id);
-  }
-  std::ranges::partition(ids, [this](SessionId id) { return is_direct_writer(*open_.at(id)); });
-  record.clear_fenced_direct_writer_ids();
-  record.clear_fenced_direct_writer_sequence();
-  for (const SessionId id : ids | std::views::take(max_detachment_count)) {
-    record.add_fenced_direct_writer_ids(get_value(id));
-    record.set_fenced_direct_writer_sequence(get_value(last_sequence));
-  }
-}
-
-bool AttachmentTable::has_lost_fenced_writer(const DiskRecord& record,
-                                             SequenceNumber last_sequence) const {
-  return SequenceNumber{record.fenced_direct_writer_sequence()} == last_sequence &&
-         std::ranges::any_of(record.fenced_direct_writer_ids(), [this](uint64_t id) {
-           return !open_.contains(SessionId{id}) && !closed_direct_ids_.contains(id);
-         });
-}
-
 bool AttachmentTable::has_writer() const {
   if (has_tracked_writer(state_, first_tracked_epoch_) &&
       is_rule_enforced("disk.writer_outlasts_connection"))
     return true;
   return std::ranges::any_of(open_, [&](const auto& entry) {
-    return entry.second->has_written && !is_fenced(entry.first);
+    return entry.second->has_written && !is_fenced({entry.second->attachment_id, entry.first});
   });
 }
 
-void AttachmentTable::close(OpenAttachment& attachment, const Status& reason) {
-  attachment.close_reason.Update(reason);
-  attachment.is_closed.notify_all();
+bool AttachmentTable::has_writer_in(AttachmentId id) const {
+  if (state_.fence.attachment_id == id &&
+      state_.last_request_numbers.contains(state_.fence.session_id))
+    return true;
+  return std::ranges::any_of(open_, [&](const auto& entry) {
+    return entry.second->attachment_id == id && state_.last_request_numbers.contains(entry.first);
+  });
+}
+
+void AttachmentTable::close(OpenSession& session, const Status& reason) {
+  session.close_reason.Update(reason);
+  session.is_closed.notify_all();
   disk_changed_.notify_all();
 }
 

@@ -32,7 +32,7 @@ void OwnedDisk::apply_update(history::HistoryUpdate update) {
   unfolded.drop_folded(head.last_sequence);
   if (head.last_sequence >= recovered.get_last_sequence()) recovered = {};
   last_timestamp_ = std::max(last_timestamp_, head.last_timestamp);
-  attachments.fence_below(head.attachments.oldest_writable);
+  attachments.raise_fence(head.attachments.fence);
   attachments.drop_folded_detachments(head);
   changed.notify_all();
 }

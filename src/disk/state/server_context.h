@@ -27,6 +27,8 @@ struct DiskServerOptions {
   Duration owner_timeout = 400ms;
   // The controller takes over the disks of an owner that has been unresponsive for this long.
   Duration orphan_timeout = 5s;
+  // A handshake waits this long for other clients of its origin to prove that they are connected.
+  Duration confirmation_timeout = 2s;
   // A disk without attachments is released after this long.
   Duration idle_release_delay = 10s;
   // How long an attach or an administrative operation waits for an owner or for a fold.

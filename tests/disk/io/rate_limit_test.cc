@@ -102,33 +102,6 @@ TEST_F(RateLimitTest, WaitingRequestOfAPastStateFollowsChangesOfItsShare) {
   EXPECT_TRUE(requests.empty());
 }
 
-// An older gateway tries to resume on another node whenever a reply takes more than a second.
-TEST_F(RateLimitTest, PastStateIsNotResumedElsewhereWhileItWaitsForItsLimit) {
-  set_limit(max_bytes_per_second);
-  const TestClient client =
-      cluster_.attach(1, {.export_name = "a@1", .is_resumable = true}).value();
-  const exports::ExportInfo& info = client.get_attachment().get_info();
-  exports::AttachRequest resumption{.export_name = "a@1", .is_resumable = true};
-  resumption.resumed_disk_id = info.disk_id;
-  resumption.resumed_session_id = info.session_id;
-  std::optional<Status> result;
-  Condition has_result;
-  TaskGroup requests;
-  requests.spawn(store_result(cluster_.get_node(1).call(client.get_attachment().wait_for_rate_limit(
-                                  8 * max_bytes_per_second)),
-                              result, has_result));
-  cluster_.run_for(1s);
-  EXPECT_THAT(cluster_.attach(2, resumption).status().ToString(),
-              testing::ContainsRegex("UNAVAILABLE.*rate limit"));
-
-  // A gateway that cannot reach node 1 is not refused.
-  exports::AttachRequest failover = resumption;
-  failover.owner_unresponsive_duration = 100ms;
-  EXPECT_OK(cluster_.attach(3, failover));
-  ASSERT_TRUE(cluster_.run_until([&] { return result.has_value(); }));
-  EXPECT_OK(cluster_.attach(2, resumption));
-}
-
 TEST_F(RateLimitTest, ClientsOfALimitedDiskForceOneFoldASecond) {
   set_limit(max_bytes_per_second);
   const TestClient writer = cluster_.attach(0, "a").value();

@@ -140,8 +140,9 @@ TEST_F(DiskAdminTest, InPlaceRestoreNeedsForceUnderAWriterThatResumedAtANewOwner
   ASSERT_OK(cluster_.write_text(client_, "numbered", 1));
   const exports::ExportInfo info = client_.get_attachment().get_info();
   cluster_.get_host(0).kill();
-  ASSERT_OK(
-      cluster_.attach(1, {.resumed_disk_id = info.disk_id, .resumed_session_id = info.session_id}));
+  ASSERT_OK(cluster_.attach(1, {.resumed_disk_id = info.disk_id,
+                                .resumed_session_id = info.session_id,
+                                .resumption_secret = info.resumption_secret}));
   EXPECT_TRUE(absl::IsFailedPrecondition(
       cluster_.run_admin(admin_.restore_in_place({"a", SequenceNumber{0}}, false)).status()));
 }

@@ -95,7 +95,8 @@ class LossAcceptanceTest : public testing::Test {
       if (!cluster_.get_host(index).is_running()) continue;
       const Status status = cluster_
                                 .attach(index, {.resumed_disk_id = info_.disk_id,
-                                                .resumed_session_id = info_.session_id})
+                                                .resumed_session_id = info_.session_id,
+                                                .resumption_secret = info_.resumption_secret})
                                 .status();
       if (absl::IsAlreadyExists(status)) continue;
       EXPECT_TRUE(absl::IsPermissionDenied(status) || absl::IsNotFound(status)) << status;

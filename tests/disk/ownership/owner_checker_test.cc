@@ -58,6 +58,7 @@ class OwnerCheckerTest : public testing::Test {
     const exports::ExportInfo& info = client->get_attachment().get_info();
     resumption_.resumed_disk_id = info.disk_id;
     resumption_.resumed_session_id = info.session_id;
+    resumption_.resumption_secret = info.resumption_secret;
   }
 
   Duration measure_takeover() {

@@ -1,4 +1,4 @@
-#include "gateway/keeper_names.h"
+#include "gateway/keeper_name.h"
 
 #include <absl/strings/escaping.h>
 #include <absl/strings/str_split.h>
@@ -45,13 +45,12 @@ Result<std::string> locate_in_file_system(const std::filesystem::path& path) {
 
 }  // namespace
 
-Result<KeeperNames> make_keeper_names(const std::string& cluster_id, const std::string& address) {
-  if (address.find('/') == std::string::npos)
-    return KeeperNames{format_name(cluster_id, address), format_name(cluster_id, address)};
+Result<std::string> make_keeper_name(const std::string& cluster_id, const std::string& address) {
+  if (address.find('/') == std::string::npos) return format_name(cluster_id, address);
   std::error_code error;  // It gives an empty path, which locate_in_file_system refuses.
   const std::filesystem::path path = std::filesystem::canonical(address, error);
   VARVE_ASSIGN_OR_RETURN(const std::string location, locate_in_file_system(path));
-  return KeeperNames{format_name(cluster_id, location), format_name(cluster_id, path.string())};
+  return format_name(cluster_id, location);
 }
 
 }  // namespace varve::gateway

@@ -1,0 +1,86 @@
+#include "control/attachment_changes.h"
+
+#include "base/parse.h"
+#include "control/grant_revocation.h"
+#include "control/grants.h"
+#include "disk/catalog/catalog.h"
+
+namespace varve::control {
+namespace {
+
+Task<Status> detach_disk(meta::NodeContext context, DiskAdminProxy disks,
+                         exports::AttachmentName name, bool is_forced, meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const disk::NamedAttachment named,
+      co_await disks.call(&disk::DiskAdmin::detach_disk, name, is_forced, guard));
+  if (!named.has_made_grant()) co_return Status();
+  const Status status = co_await remove_grant(context.meta, named.host(), name.disk_id, guard);
+  if (status.ok()) co_return Status();
+  co_return make_error(
+      status.code(),
+      "{} is detached, but its grant may remain; run `varve client revoke {} {}`: {}",
+      name.format(), named.host(), name.disk_name, status);
+}
+
+// The grant follows the attachment, so that an interrupted command never leaves more access.
+Task<Result<exports::AttachmentName>> attach_disk(meta::NodeContext context, DiskAdminProxy disks,
+                                                  admin::Attach request, bool uses_grants,
+                                                  meta::OperationGuard guard) {
+  VARVE_CO_RETURN_IF_ERROR(validate_name(request.host()));
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRecord record,
+                            co_await disk::find_writable_disk(context.meta, request.name()));
+  const std::string qualified_name = disk::format_qualified_name(record.name(), record.id());
+  std::vector<std::string> keys{get_grant_key(request.host(), DiskId{record.id()})};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto grants, co_await context.meta.get_current(std::move(keys)));
+  disk::OwnerRequest::Attach attach;
+  attach.set_host(request.host());
+  attach.set_is_migration(request.is_migration());
+  attach.set_is_forced(request.is_forced());
+  attach.set_makes_grant(uses_grants && !grants.front().exists());
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const exports::AttachmentName name,
+      co_await disks.call(&disk::DiskAdmin::attach_disk, qualified_name, attach, guard));
+  if (!attach.makes_grant()) co_return name;
+  admin::Grant grant;
+  grant.set_client_name(request.host());
+  grant.set_disk_name(qualified_name);
+  const Status status = co_await add_grant(context.meta, grant, guard);
+  if (status.ok()) co_return name;
+  co_return make_error(
+      status.code(),
+      "created {0}, but cannot grant the disk; run `varve client grant {1} {2}` or "
+      "`varve disk detach {0}`: {3}",
+      name.format(), request.host(), record.name(), status);
+}
+
+}  // namespace
+
+Task<Result<admin::ChangeResponse>> apply_attachment_change(meta::NodeContext context,
+                                                            DiskAdminProxy disks,
+                                                            admin::Change change, bool uses_grants,
+                                                            meta::OperationGuard guard) {
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete("changing an attachment"));
+  admin::ChangeResponse response;
+  if (change.has_attach()) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const exports::AttachmentName name,
+        co_await attach_disk(context, disks, change.attach(), uses_grants, guard));
+    response.set_export_name(name.format());
+  } else if (change.has_detach()) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto name,
+                              exports::AttachmentName::parse(change.detach().export_name()));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await detach_disk(context, disks, name, change.detach().is_forced(), guard));
+  } else {
+    VARVE_CO_RETURN_IF_ERROR(validate_name(change.unblock().name()));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto origins,
+        co_await disks.call(&disk::DiskAdmin::unblock_origins, change.unblock().name(),
+                            change.unblock().origin(), guard));
+    response.mutable_unblocked_origins()->Add(origins.begin(), origins.end());
+  }
+  co_return response;
+}
+
+}  // namespace varve::control

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "disk/protocol/attachment_report.pb.h"
+#include "disk/protocol/owner_protocol.pb.h"
+#include "exports/attachment_name.h"
+#include "meta/operation_guard.h"
+
+// The commands that change or show attachments. Thread: the event loop of server.
+namespace varve::disk {
+
+class DiskServer;
+
+// Returns the new attachment's export name.
+Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server,
+                                                              std::string disk_name,
+                                                              OwnerRequest::Attach attach,
+                                                              meta::OperationGuard guard);
+// In the result, has_made_grant means that no other attachment needs that grant.
+Task<Result<NamedAttachment>> remove_named_attachment(DiskServer& server,
+                                                      exports::AttachmentName name, bool is_forced,
+                                                      meta::OperationGuard guard);
+
+// disk_name need not exist, since the records of origins outlast their disks.
+Task<Result<AttachmentReport>> report_attachments(DiskServer& server, std::string disk_name);
+// Deletes the records of the revoked attachments of clients without a gateway. An empty origin
+// selects all. Returns the origin of each.
+Task<Result<std::vector<std::string>>> unblock_origins(DiskServer& server, std::string disk_name,
+                                                       std::string origin,
+                                                       meta::OperationGuard guard);
+
+}  // namespace varve::disk

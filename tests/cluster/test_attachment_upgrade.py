@@ -1,0 +1,77 @@
+"""Running clients keep their connections and their fences through the upgrade from cluster version
+2. VARVE_PREVIOUS_BINARY names a build of that release."""
+
+import contextlib
+import os
+
+import pytest
+
+import local_cluster
+from local_cluster import MEBIBYTE, LocalCluster, wait_until
+from nbd_client import NbdClient, NbdError
+from qemu_process import Qemu
+from reconnection import (assert_is_blocked, list_origin_files, reconnect_disk, restart_gateway,
+                          wait_until_kept)
+
+PREVIOUS_BINARY = os.environ.get("VARVE_PREVIOUS_BINARY")
+
+
+@pytest.mark.skipif(not PREVIOUS_BINARY, reason="VARVE_PREVIOUS_BINARY is not set")
+def test_running_clients_keep_their_fences(monkeypatch):
+    def connect(name, server_address=None):
+        return stack.enter_context(NbdClient(server_address or address, name))
+
+    def restore_disk(name):
+        cluster.run("disk", "restore", name, "--sequence", 0, "--in-place", "--force")
+
+    with LocalCluster("--threads", 2) as cluster, contextlib.ExitStack() as stack:
+        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
+        cluster.start()
+        for name in ("running", "migrating", "restored", "tcp", "direct", "fenced"):
+            cluster.create_disk(name, MEBIBYTE)
+        tcp_address = cluster.start_gateway(uses_tcp=True)
+        address = cluster.start_gateway()
+        running, tcp_client = connect("running"), connect("tcp", tcp_address)
+        qemu = stack.enter_context(Qemu(cluster.nodes[1].address, "direct"))
+
+        # Two connections have returned. The second has an attachment that is newer than the
+        # destination's, and has not written.
+        for name in ("migrating", "restored"):
+            connect(name).write(0, b"old")
+        destination = connect("migrating", tcp_address)
+        for name in ("migrating", "restored"):
+            reconnect_disk(cluster, address, name)
+        reader, source = connect("migrating"), connect("migrating")
+        restore_disk("restored")
+        connect("fenced", cluster.nodes[1].address)
+        restore_disk("fenced")
+        wait_until_kept(cluster, 3)
+
+        monkeypatch.undo()
+        for node_id in list(cluster.nodes):
+            cluster.nodes[node_id].kill()
+            cluster.start()
+            cluster.wait_until_healthy()
+            for client in (running, tcp_client):
+                client.write(0, bytes([node_id]))
+            qemu.write_pattern(node_id)
+        wait_until(lambda: cluster.get_status()["cluster_version"] == 3, "the version was 3")
+        wait_until(lambda: cluster.get_disk_info("direct")["origins"], "QEMU was recorded")
+        assert_is_blocked(cluster.nodes[2].address, "fenced")
+        for gateway_address in (tcp_address, address, address):
+            restart_gateway(cluster, gateway_address)
+
+        for client in (running, tcp_client, source):
+            client.write(0, b"one")
+        assert reader.read(0, 3) == b"one"
+        destination.write(0, b"new")
+        with pytest.raises(NbdError):
+            source.write(0, b"old")
+        assert_is_blocked(address, "restored")
+        assert {path.suffix for path in list_origin_files(cluster)} <= {".origin", ".new"}
+        assert cluster.get_disk_info("direct")["last_sequence"] == len(cluster.nodes)
+        for name, gateway_address in (("running", address), ("tcp", tcp_address)):
+            assert cluster.get_disk_info(name)["last_sequence"] == len(cluster.nodes) + 1
+            reconnect_disk(cluster, gateway_address, name)
+            restore_disk(name)
+            assert_is_blocked(gateway_address, name)
