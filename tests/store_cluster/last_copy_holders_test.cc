@@ -179,5 +179,34 @@ TEST(LastCopyHoldersTest, TwoStoppedMembersAreNotNeededAfterRepairedOnesHaveRest
   for (const NodeId id : std::span(members).last(2)) EXPECT_FALSE(needed_ids.contains(id));
 }
 
+// The ledger that the status derives at version 2 has debts for members that cannot compare.
+TEST(LastCopyHoldersTest, TableIsStableBeforeVersion3AndKeepsItsLostOwnersAfterwards) {
+  StripeCluster cluster({.store_node_count = 7, .cluster_version = meta::ClusterVersion::v2});
+  const auto blocks = cluster.create_objects(40);
+  ASSERT_OK(cluster.put(blocks));
+  std::vector<NodeId> ids = cluster.get_members(blocks.front());
+  ids.resize(3);
+  for (const NodeId id : ids) cluster.get_store_host(id).kill();
+  for (const NodeId id : ids) cluster.set_node_state(id, meta::NODE_STATE_LOST);
+  cluster.run_for(30s);
+  const TableVersion version = cluster.read_table().version;
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.read_table().version, version);
+
+  for (const auto cluster_version : {meta::ClusterVersion::v2, meta::ClusterVersion::v3}) {
+    cluster.set_cluster_version(cluster_version);
+    cluster.run_for(30s);
+    EXPECT_EQ(cluster.get_etcd().get_store().get(ledger_key).exists(),
+              cluster_version == meta::ClusterVersion::v3);
+    const StoreStatus status = cluster.read_status();
+    EXPECT_GT(status.unreadable_partition_count, 0);
+    for (const NodeId id : ids) EXPECT_TRUE(status.last_copy_holders.contains(id));
+  }
+  for (const NodeId id : ids) cluster.set_node_state(id, meta::NODE_STATE_UP);
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+  EXPECT_EQ(cluster.read_status().spare_loss_count, 2);
+}
+
 }  // namespace
 }  // namespace varve::store

@@ -55,6 +55,7 @@ No Spin model was written: these run the code itself.
 - The import took a group for empty if one member saw no decodable stripe, which is also so when three members are lost.
 - No debt was cleared with fewer than three nodes, so the only old node stayed needed after a new one had its objects.
 - A member remembered unrecoverable fragments after collection had dropped their stripes, so a suspicion never ended. It now compares such a group once per cycle.
+- Before version 3 the controller imported the ledger in each update, and wrote a new table for each imported suspicion. A rolling upgrade of seven real nodes ended at table version 74.
 - The estimate of a repair's bytes was 42% of the truth in a small store, because an index page spans partitions that the node does not hold. Its test had passed only while the entries were still in memory.
 
 ## Where it is conservative

@@ -114,25 +114,27 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
   VARVE_CO_ASSIGN_OR_RETURN(
       ClusterHoldings holdings,
       parse_holdings(records, list_possible_holders(table, context.membership)));
-  VARVE_CO_ASSIGN_OR_RETURN(RedundancyLedger ledger, load_ledger(ledger_entry, table, holdings));
+  std::optional<RedundancyLedger> ledger;
+  // Nodes of the previous release do not publish what clears the debts of a stripe group.
+  if (ledger_entry.exists() || context.membership.has_version(meta::ClusterVersion::v3)) {
+    VARVE_CO_ASSIGN_OR_RETURN(ledger, load_ledger(ledger_entry, table, holdings));
+  }
+  const TableVersion version = table.version;
   const PlacementUpdate update =
       co_await run_in_worker([layout, table = std::move(table), ledger = std::move(ledger),
                               members = std::move(members), holdings = std::move(holdings)] {
         return compute_placement_update(table, ledger, members, holdings, layout);
       });
 
-  // Nodes of the previous release do not publish what clears the debts of a stripe group.
-  const bool has_ledger =
-      ledger_entry.exists() || context.membership.has_version(meta::ClusterVersion::v3);
-  std::string ledger_value = update.ledger.serialize();
+  std::string ledger_value = update.ledger ? update.ledger->serialize() : "";
   if (update.table) {
     transaction.put(partition_table_key, table_entry.revision, update.table->serialize());
-  } else if (has_ledger && ledger_value != ledger_entry.value) {
+  } else if (ledger_value != ledger_entry.value) {
     transaction.require_revision(partition_table_key, table_entry.revision);
   } else {
     co_return Status();
   }
-  if (has_ledger) {
+  if (update.ledger) {
     transaction.put(ledger_key, ledger_entry.revision, std::move(ledger_value));
   } else {
     transaction.require_revision(ledger_key, ledger_entry.revision);
@@ -141,8 +143,8 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
       const meta::CommitResult result,
       co_await meta::commit_transaction(context.meta, {}, std::move(transaction)));
   if (!result.is_applied) {
-    co_return make_error(StatusCode::kAborted, "the inputs of table_version={} have changed",
-                         update.ledger.table_version);
+    co_return make_error(StatusCode::kAborted,
+                         "the inputs of an update of table_version={} have changed", version);
   }
   if (update.table) {
     spdlog::info("updated the partition table: version={} member_count={}", update.table->version,

@@ -98,23 +98,26 @@ std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
   return next;
 }
 
-PlacementUpdate compute_placement_update(const PartitionTable& table, RedundancyLedger ledger,
+PlacementUpdate compute_placement_update(const PartitionTable& table,
+                                         std::optional<RedundancyLedger> ledger,
                                          std::map<NodeId, TableMember> members,
                                          const ClusterHoldings& holdings, BlockLayout layout) {
   std::optional<PartitionTable> next =
       compute_next_table(table, std::move(members), holdings, layout);
-  record_debts(ledger, table, next ? *next : table, holdings);
-  clear_repaired_debts(ledger, table, next ? *next : table, holdings);
+  if (ledger) {
+    record_debts(*ledger, table, next ? *next : table, holdings);
+    clear_repaired_debts(*ledger, table, next ? *next : table, holdings);
+  }
   // A node that reports a loss may also have brought fragments back. Only a new version makes the
   // members of a group compare again, and so restore the stripes that have become decodable.
   const bool has_new_loss = std::ranges::any_of(holdings, [&](const auto& node) {
     return table.members.contains(node.first) && !table.groups.empty() &&
            std::ranges::count(node.second.losses, table.version, &ReportedLoss::table_version) > 0;
   });
-  if (!next && (has_new_loss || ledger.get_last_event_version() > table.version)) {
+  if (!next && (has_new_loss || (ledger && ledger->get_last_event_version() > table.version))) {
     next.emplace(table).version = get_next(table.version);
   }
-  ledger.table_version = next ? next->version : table.version;
+  if (ledger) ledger->table_version = next ? next->version : table.version;
   return {std::move(next), std::move(ledger)};
 }
 

@@ -15,12 +15,13 @@ std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
 // One transaction must write both.
 struct PlacementUpdate {
   std::optional<PartitionTable> table;  // Absent if the table is unchanged.
-  RedundancyLedger ledger;
+  std::optional<RedundancyLedger> ledger;
 };
 
-// Like compute_next_table, and also updates the ledger of table. holdings must be from one snapshot
-// that is at least as new as table.
-PlacementUpdate compute_placement_update(const PartitionTable& table, RedundancyLedger ledger,
+// Like compute_next_table, and also updates the ledger of table, if it has one. holdings must be
+// from one snapshot that is at least as new as table.
+PlacementUpdate compute_placement_update(const PartitionTable& table,
+                                         std::optional<RedundancyLedger> ledger,
                                          std::map<NodeId, TableMember> members,
                                          const ClusterHoldings& holdings, BlockLayout layout);
 

@@ -78,8 +78,9 @@ void PlacementModel::commit_update() {
     if (nodes_.at(id).revision != revision) return;
   }
   if (pending->update.table) table_ = *std::move(pending->update.table);
-  ledger_ = RedundancyLedger::parse({.value = pending->update.ledger.serialize()}).value();
-  VARVE_CHECK(ledger_ == pending->update.ledger, "serialization has changed the ledger");
+  const RedundancyLedger next_ledger = pending->update.ledger.value_or(RedundancyLedger());
+  ledger_ = RedundancyLedger::parse({.value = next_ledger.serialize()}).value();
+  VARVE_CHECK(ledger_ == next_ledger, "serialization has changed the ledger");
 }
 
 void PlacementModel::update_table() {
