@@ -162,6 +162,7 @@ class GroundTruthCluster : public StripeCluster {
     refresh_contents();
     const std::vector<NodeId> running_ids = get_running_store_ids();
     std::vector<NodeId> ids;
+    ids.reserve(contents_.size());
     for (const auto& [id, keys] : contents_) ids.push_back(id);
     for (const Item& item : items_) {
       const GroupLedger& ledger =
