@@ -24,11 +24,32 @@ void ClientFloors::set_recovering(bool is_recovering) {
   for (auto& [origin, client] : clients_) client.changed.notify_all();
 }
 
+void ClientFloors::add_former_disk(const std::string& origin, FloorReader read_floor) {
+  if (!is_rule_enforced("gateway.refresh_reads_former_disks")) return;
+  Client& client = clients_[origin];
+  client.former_disk_readers.push_back(std::move(read_floor));
+  ++client.unread_former_disk_count;
+}
+
+void ClientFloors::retain_idle_client(const std::string& origin) {
+  clients_.at(origin).idle_number = ++last_idle_number_;
+  idle_origins_[last_idle_number_] = origin;
+  if (idle_origins_.size() > max_idle_client_count)
+    clients_.erase(idle_origins_.extract(idle_origins_.begin()).mapped());
+}
+
+Task<> ClientFloors::read_former_disk(Client& client, FloorReader read_floor) {
+  client.floor.raise(co_await read_floor());
+  --client.unread_former_disk_count;
+  if (--client.pending_read_count == 0) client.changed.notify_all();
+}
+
 FloorMember::FloorMember(ClientFloors& floors, std::string origin, FloorReader read_floor)
     : floors_(floors),
       origin_(std::move(origin)),
       client_(floors.clients_[origin_]),
       read_floor_(std::move(read_floor)) {
+  floors.idle_origins_.erase(client_.idle_number);
   ++client_.member_count;
   unread_entry_ = client_.unread_members.insert(client_.unread_members.end(), this);
 }
@@ -37,15 +58,15 @@ FloorMember::~FloorMember() {
   tasks_.cancel_all();
   remove_unread_entry();
   finish_read();
-  if (--client_.member_count == 0) floors_.clients_.erase(origin_);
+  if (--client_.member_count == 0) floors_.retain_idle_client(origin_);
 }
 
 // The owner stamps no write below the last timestamp of this member's own disk.
 bool FloorMember::try_skip_first_refresh() {
   const auto is_other = [this](const FloorMember* member) { return member != this; };
-  is_refreshed_ =
-      (!floors_.is_recovering_ && std::ranges::none_of(client_.unread_members, is_other)) ||
-      !is_rule_enforced("gateway.first_write_waits_for_refresh");
+  is_refreshed_ = (!floors_.is_recovering_ && client_.unread_former_disk_count == 0 &&
+                   std::ranges::none_of(client_.unread_members, is_other)) ||
+                  !is_rule_enforced("gateway.first_write_waits_for_refresh");
   return is_refreshed_;
 }
 
@@ -67,7 +88,9 @@ Task<> FloorMember::wait_for_refresh() {
 
 void FloorMember::start_round() {
   ++client_.started_round;
-  client_.pending_read_count = client_.unread_members.size();
+  client_.pending_read_count = client_.unread_members.size() + client_.former_disk_readers.size();
+  for (FloorReader& read_floor : std::exchange(client_.former_disk_readers, {}))
+    client_.tasks.spawn(ClientFloors::read_former_disk(client_, std::move(read_floor)));
   for (FloorMember* member : client_.unread_members) member->tasks_.spawn(member->read_own_floor());
 }
 

@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "exports/floor.h"
 #include "runtime/task_group.h"
@@ -27,14 +28,24 @@ class SharedFloor {
   uint64_t checksum_ = 0;
 };
 
+// Returns the last timestamp of a disk, waiting while that is unavailable. Returns the zero floor
+// if the client can no longer use the disk, or if its owner has no floors.
+using FloorReader = std::function<Task<exports::Floor>()>;
+
 class FloorMember;
 
 // The floors of all client processes. It outlives their members. Thread: one event loop.
 class ClientFloors {
  public:
+  // Beyond this, the process that has been without a session for the longest loses its floor.
+  static constexpr size_t max_idle_client_count = 4096;
+
   // While sessions of a former gateway are still being resumed, a client's members are not all
   // known, so no refresh starts.
   void set_recovering(bool is_recovering);
+  // For a disk that the client had open at a former gateway, and may reopen after it has written to
+  // another. The client's next refresh calls read_floor, once.
+  void add_former_disk(const std::string& origin, FloorReader read_floor);
 
  private:
   friend class FloorMember;
@@ -46,21 +57,27 @@ class ClientFloors {
     size_t member_count = 0;
     std::list<FloorMember*> unread_members;
     uint64_t started_round = 0;
-    size_t pending_read_count = 0;  // Of started_round.
+    size_t pending_read_count = 0;                 // Of started_round.
+    std::vector<FloorReader> former_disk_readers;  // Those that no round has called.
+    size_t unread_former_disk_count = 0;
+    uint64_t idle_number = 0;  // Orders the clients without members by the end of their last one.
     Condition changed;
+    TaskGroup tasks;
   };
 
-  std::map<std::string, Client> clients_;  // By origin.
+  // A process can close its last disk and open another, so its floor outlasts its members.
+  void retain_idle_client(const std::string& origin);
+  static Task<> read_former_disk(Client& client, FloorReader read_floor);
+
+  std::map<std::string, Client> clients_;         // By origin.
+  std::map<uint64_t, std::string> idle_origins_;  // By idle_number.
+  uint64_t last_idle_number_ = 0;
   bool is_recovering_ = false;
 };
 
 // One writable session of a client process. Thread: that of its ClientFloors.
 class FloorMember {
  public:
-  // Returns the last timestamp of the session's disk, waiting while that is unavailable. Returns
-  // the zero floor if the session has failed, or if the owner has no floors.
-  using FloorReader = std::function<Task<exports::Floor>()>;
-
   FloorMember(ClientFloors& floors, std::string origin, FloorReader read_floor);
   FloorMember(const FloorMember&) = delete;
   ~FloorMember();

@@ -54,6 +54,7 @@ void Gateway::keep_connections(UringRuntime& runtime, std::string keeper_name,
   for (OriginRecord& record : records) files->adapt_record(record);
   std::ranges::move(files->load_records(), std::back_inserter(records));
   origins_.use_store(files, std::move(records));
+  origins_.add_former_disks(floors_);
   keeper_.emplace(
       runtime, std::move(keeper_name),
       [this](std::unique_ptr<ReplayingSocket> socket) {
@@ -68,6 +69,7 @@ void Gateway::keep_connections(UringRuntime& runtime, std::string keeper_name,
 
 void Gateway::keep_origins(std::shared_ptr<OriginStore> store, std::vector<OriginRecord> records) {
   origins_.use_store(std::move(store), std::move(records));
+  origins_.add_former_disks(floors_);
   origins_.end_recovery();
 }
 

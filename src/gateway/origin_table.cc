@@ -5,12 +5,16 @@
 
 #include "base/safety_rule.h"
 #include "exports/attachment_name.h"
+#include "runtime/combinators.h"
+#include "runtime/unix_peer.h"
 
 namespace varve::gateway {
 namespace {
 
 // An older one is forgotten, so a writer among them stays one until its disk is next written.
 constexpr int max_suspended_session_count = 64;
+// After this, a new session finds out whether the disk has another owner.
+constexpr Duration former_floor_timeout = 2s;
 
 ClientOrigin get_origin(const OriginRecord& record) {
   return {record.process_id(), record.process_start_time()};
@@ -77,6 +81,43 @@ void OriginTable::use_store(std::shared_ptr<OriginStore> store, std::vector<Orig
     }
     const uint64_t record_id = record.id();
     records_[record_id].value = std::move(record);
+  }
+}
+
+// The record of an invisible process is never deleted, so it would delay every later client.
+void OriginTable::add_former_disks(ClientFloors& floors) {
+  const auto is_in_use = [](const RecordedSession& session) {
+    return session.state() != RecordedSession::ENDED;
+  };
+  for (const Candidate& candidate : list_candidates([](const OriginRecord& record) {
+         return record.process_id() != 0 && !record.has_client_exited() &&
+                !record.matches_any_client();
+       })) {
+    const RecordedAttachment& attachment = candidate.attachment;
+    if (is_read_only(attachment) || std::ranges::none_of(attachment.sessions(), is_in_use))
+      continue;
+    floors.add_former_disk(fmt::format("{}{}", unix_peer_prefix, candidate.origin.process_id),
+                           [this, attachment] { return read_former_floor(attachment); });
+  }
+}
+
+// A kept session is a member of its client's floor, so the refresh reads the disk through that.
+Task<exports::Floor> OriginTable::read_former_floor(RecordedAttachment attachment) {
+  for (const RecordedSession& session : attachment.sessions()) {
+    if (trackers_.contains({DiskId{attachment.disk_id()}, SessionId{session.id()}}))
+      co_return exports::Floor();
+  }
+  while (true) {
+    Result<nbd::OpenedExport> opened =
+        co_await router_.open_export(make_join_choice(attachment), true);
+    if (!opened.ok()) co_return exports::Floor();
+    nbd::ExportChoice resumption = GatewayAttachment::make_resumption_choice(opened->info);
+    auto client = std::make_unique<nbd::NbdClient>(*std::move(opened));
+    const Result<nbd::NbdReply> reply = co_await run_with_timeout(
+        former_floor_timeout, client->call({.command = nbd::NbdCommand::varve_refresh_floor}));
+    client->discard_handlers();
+    router_.detach(std::move(client), std::move(resumption), [] {});
+    if (!is_transient_error(reply.status())) co_return reply.ok() ? reply->floor : exports::Floor();
   }
 }
 

@@ -20,6 +20,8 @@ class OriginTable {
 
   // Until this is called, the records are only in memory. records are those of the last gateway.
   void use_store(std::shared_ptr<OriginStore> store, std::vector<OriginRecord> records);
+  // Follows use_store. Adds each disk that a process had open, or was about to reopen.
+  void add_former_disks(ClientFloors& floors);
   // Continues a session of the last gateway.
   void track_kept_session(GatewayAttachment& session);
   // Follows the last track_kept_session. The other sessions of the last gateway are lost.
@@ -66,6 +68,7 @@ class OriginTable {
   Task<Result<nbd::OpenedExport>> open_export(std::vector<Candidate> candidates,
                                               std::string export_name, std::string gateway_address);
   Task<Result<bool>> is_revoked(Candidate candidate);
+  Task<exports::Floor> read_former_floor(RecordedAttachment attachment);
   void discard_export(nbd::OpenedExport opened);
 
   // Returns the id of the record that now lists session.

@@ -1,6 +1,7 @@
 #include "simulator/tcp_endpoint.h"
 
 #include "base/checksum.h"
+#include "runtime/unix_peer.h"
 #include "simulator/simulator.h"
 
 namespace varve::simulator {
@@ -38,7 +39,9 @@ class TcpEndpoint::SimulatedSocket final : public Socket {
                 "move_to with a pending operation");
   }
   std::string get_peer_address() const override {
-    return fmt::format("{}:{}", endpoint_->peer_host_.get_name(), endpoint_->port_);
+    // A host with such a name represents a process that connects to a Unix socket.
+    const std::string& name = endpoint_->peer_host_.get_name();
+    return name.starts_with(unix_peer_prefix) ? name : fmt::format("{}:{}", name, endpoint_->port_);
   }
 
  private:

@@ -1,13 +1,15 @@
 """A process's writes to several disks get timestamps in their order, through a real gateway."""
 
+import os
+import signal
 import struct
 import time
 
 import pytest
 
-from local_cluster import MEBIBYTE
+from local_cluster import MEBIBYTE, is_listening, wait_until, wait_until_stopped
 from nbd_client import OPTION_GO, WRITE, NbdClient, encode_request
-from test_gateway_restart import restart_gateway
+from test_gateway_restart import list_keeper_pids, restart_gateway
 
 OPTION_STRUCTURED_REPLY = 8
 OPTION_ATTACH = 0x56560001
@@ -30,7 +32,7 @@ def write_with_floor(cluster, name, floor_ns):
     return time_ns
 
 
-@pytest.mark.parametrize("event", ["none", "restart", "reconnection"])
+@pytest.mark.parametrize("event", ["none", "restart", "reconnection", "loss of the keeper"])
 def test_write_follows_that_of_a_disk_whose_timestamps_are_ahead(cluster, event):
     cluster.create_disk("ahead", MEBIBYTE, "--shared")
     cluster.create_disk("behind", MEBIBYTE)
@@ -43,6 +45,16 @@ def test_write_follows_that_of_a_disk_whose_timestamps_are_ahead(cluster, event)
             restart_gateway(cluster, address)
         if event == "reconnection":
             cluster.run("disk", "reconnect", "behind", "--gateway", address)
+        if event == "loss of the keeper":
+            cluster.gateways[address].send_signal(signal.SIGSTOP)  # It would start another keeper.
+            wait_until_stopped(cluster.gateways[address].pid)
+            os.kill(list_keeper_pids(cluster)[-1], signal.SIGKILL)
+            cluster.gateways[address].kill()
+            cluster.gateways[address].wait()
+            # io_uring can keep the listener open for a moment after the process's exit.
+            wait_until(lambda: not is_listening(address), "the former listener had closed")
+            cluster.start_gateway(address=address)
+        if event in ("reconnection", "loss of the keeper"):
             with NbdClient(address, "behind") as reconnected:
                 reconnected.write(0, b"3")
         else:

@@ -5,6 +5,7 @@
 #include "history/history_queries.h"
 #include "runtime/combinators.h"
 #include "runtime/unix_peer.h"
+#include "support/memory_origin_store.h"
 #include "support/seed_range.h"
 
 namespace varve::disk {
@@ -39,7 +40,7 @@ class FloorCluster : public DiskCluster {
   }
 
   // Replaces the gateway's process, if it has one.
-  void start_gateway(const std::string& name) {
+  void start_gateway(const std::string& name, bool keeps_origins = false) {
     simulator::Host& host = find_host(name) != nullptr ? *find_host(name) : add_host(name);
     host.kill();
     gateway::GatewayOptions options;
@@ -47,7 +48,12 @@ class FloorCluster : public DiskCluster {
       options.seed_addresses.push_back(get_node(index).get_record().nbd_address());
     simulator::SimulatedRuntime& runtime = host.get_runtime();
     auto& gateway = host.create_object<gateway::Gateway>(runtime, runtime, std::move(options));
-    runtime.run_in_scope([&] { EXPECT_OK(gateway.listen(name + ":10809")); });
+    const auto& store =
+        origin_stores_.try_emplace(name, std::make_shared<MemoryOriginStore>()).first->second;
+    runtime.run_in_scope([&] {
+      EXPECT_OK(gateway.listen(name + ":10809"));
+      if (keeps_origins) gateway.keep_origins(store, store->list_records());
+    });
   }
 
   Task<> restart_server(size_t node_index, Duration delay) {
@@ -63,14 +69,19 @@ class FloorCluster : public DiskCluster {
     return guest;
   }
 
-  void connect_guest(Guest& guest, const std::string& server_name) {
+  void connect_guest(Guest& guest, const std::string& server_name,
+                     size_t connected_count = disk_count) {
     simulator::SimulatedRuntime& runtime = guest.host->get_runtime();
     guest.connections.clear();
-    for (size_t index = 0; index < disk_count; ++index) {
-      std::shared_ptr<nbd::NbdClient> client =
-          run(runtime.call(
-                  nbd::NbdClient::connect(runtime, server_name + ":10809", get_disk_name(index))))
+    for (size_t index = 0; index < connected_count; ++index) {
+      // Unlike NbdClient::connect, a stock client does not declare that it never returns.
+      nbd::OpenResult opened =
+          run(runtime.call(nbd::ClientHandshake::open_export(
+                  runtime, server_name + ":10809", nullptr, {.export_name = get_disk_name(index)})))
               .value();
+      auto client = runtime.run_in_scope([&] {
+        return std::make_shared<nbd::NbdClient>(std::get<nbd::OpenedExport>(std::move(opened)));
+      });
       guest.connections.push_back(client.get());
       guest.host->adopt_object(runtime, std::move(client));
     }
@@ -158,7 +169,8 @@ class FloorCluster : public DiskCluster {
     co_return timestamps;
   }
 
-  int last_process_id_ = 0;
+  int last_process_id_ = 1 << 23;  // Above that of any real process.
+  std::map<std::string, std::shared_ptr<MemoryOriginStore>> origin_stores_;
   std::vector<size_t> written_disk_indexes_;
 };
 
@@ -248,6 +260,24 @@ TEST(FloorsTest, FirstWriteAfterAGatewayRestartWaitsForARefresh) {
                              VARVE_RETURN_IF_ERROR(cluster.write(guest, 1));
                              return cluster.check_order();
                            });
+}
+
+// The keeper has ended too, and the guest reconnects to one disk at a time.
+TEST(FloorsTest, RefreshReadsADiskThatTheGuestHasNotReopenedYet) {
+  expect_rule_is_necessary("gateway.refresh_reads_former_disks", order_violation, []() -> Status {
+    FloorCluster cluster;
+    cluster.start_gateway("source", /*keeps_origins=*/true);
+    Guest guest = cluster.start_guest("source");
+    cluster.get_node(1).set_cluster_time_offset(1h);
+    VARVE_RETURN_IF_ERROR(cluster.write(guest, 1));
+    VARVE_RETURN_IF_ERROR(
+        cluster.run_admin(cluster.get_admin().delete_disk(get_disk_name(2), true)));
+    cluster.get_host(1).cut_power();
+    cluster.start_gateway("source", /*keeps_origins=*/true);
+    cluster.connect_guest(guest, "source", 1);
+    VARVE_RETURN_IF_ERROR(cluster.write(guest, 0));
+    return cluster.check_order();
+  });
 }
 
 TEST(FloorsTest, RefreshSkipsADeletedDisk) {

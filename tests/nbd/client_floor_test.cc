@@ -63,6 +63,15 @@ TEST_F(ClientFloorTest, FloorIsSentOnlyIfTheOwnerLacksIt) {
   EXPECT_EQ(first.member.take_floor_to_send().value().time, WallTime(5s));
 }
 
+TEST_F(ClientFloorTest, FloorOutlastsTheLastSessionOfEachRecentProcess) {
+  for (size_t index = 0; index <= ClientFloors::max_idle_client_count; ++index)
+    TestSession(floors_, fmt::to_string(index)).member.record_write_reply({WallTime(5s)});
+  TestSession oldest(floors_, "0");
+  TestSession recent(floors_, "1");
+  EXPECT_EQ(oldest.member.take_floor_to_send().value().time, WallTime());
+  EXPECT_EQ(recent.member.take_floor_to_send().value().time, WallTime(5s));
+}
+
 TEST_F(ClientFloorTest, FirstWritesShareRefreshes) {
   std::deque<TestSession> sessions;
   for (int index = 1; index <= 100; ++index)

@@ -30,6 +30,9 @@ The gateway's test before each write is one atomic load. The cost in CPU time ha
 **A refresh reads only disks that have not yet acknowledged a write through this gateway process.** That reply already covers the disk's earlier writes, and a write through any other gateway would fence the session.
 A process with one disk needs no refresh. First writes that arrive together share two rounds. A round that began before a write arrived does not count for it.
 
+**A refresh also reads the disks that the former gateway's records list for the process.** If the keeper has ended too, QEMU reconnects to each disk separately, and can write one before another has returned.
+The model lacks this case, since its guest always has both disks. The gateway joins the recorded attachment for that one request. A floor also outlasts its process's last session, for the 4,096 latest such processes.
+
 **A lead is recorded in the disk's record, not in `clock/errors`.** That key has 256 periods for the whole cluster, and merges the oldest into periods that concern all disks. A client can obtain a valid checksum
 for a time 0.999 s ahead, and present it to an owner whose clock is 2 ms behind. It could have filled the key, and made times ambiguous for other tenants. In the disk's record it harms only itself, and
 the clock code gains no case. Each record extends 10 s past the floor, so a lasting lead costs a disk one etcd write in 10 s.
@@ -41,7 +44,10 @@ A request names one disk and lists the others of its stream, which reuses the ta
 
 **A time over 1 s ahead of an owner's clock is refused as the future.** The first pass moves later timestamps past the time, which would otherwise be an unrecorded lead.
 
-## A wrong guess
+## Wrong guesses
 
 The gateway first delayed refreshes from its start until its keeper had listed the kept connections. A keeper that is paused, or cannot be started, would then have blocked the first write of every new VM.
 The keeper's list is resumed within one iteration of the event loop, so the delay now covers only that.
+
+The first test under faults left a failed node down until the writes had resumed. In 12 of 450 runs they never did: it was the third restart within a few seconds, and the recovery of its stream rightly waited for it,
+since each restart may be a rollback. The node now returns after 2 s.
