@@ -242,11 +242,10 @@ Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
 
 Task<Status> ChangeExecutor::remove_node_safely(NodeId id, bool is_forced,
                                                 const meta::ChangeClaim& claim) {
-  // A dead node that never ran this release would otherwise block the upgrade permanently.
-  const meta::NodeRecord* node = context_.membership.find_node(id);
-  if (node == nullptr || !meta::blocks_upgrade(*node) || co_await ping_node(context_, id, 1s)) {
+  // A dead node can block the upgrade, so its removal must not wait for that.
+  if (!context_.membership.is_upgrade_complete() && co_await ping_node(context_, id, 1s)) {
     VARVE_CO_RETURN_IF_ERROR(
-        co_await context_.membership.check_upgrade_is_complete("removing this node"));
+        co_await context_.membership.check_upgrade_is_complete("removing a running node"));
   }
   co_return co_await remove_node(
       context_, id, [=, this] { return check_removal(status_collector_, id, is_forced); }, claim);

@@ -53,8 +53,7 @@ Controller::Controller(meta::NodeContext context, Services services, ControllerO
 Task<> Controller::run_leader_tasks() {
   ClusterMetrics metrics;
   uint64_t disk_count = 0;
-  VersionUpgrade upgrade(context_, list_migrations(),
-                         [this] { return services_.status_collector.collect_status(); });
+  VersionUpgrade upgrade(context_, list_migrations());
   TaskGroup tasks;
   tasks.spawn(failure_detector_.detect_failures());
   tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));

@@ -29,12 +29,25 @@ Task<Status> fence_removed_nodes(MigrationContext context) {
   co_return Status();
 }
 
+// The redundancy ledger has replaced this key.
+Task<Status> remove_last_loss_report(MigrationContext context) {
+  const auto body = [](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
+                              co_await attempt.read("store/last_loss_report"));
+    if (entry.exists()) attempt.remove(entry.key);
+    co_return Status();
+  };
+  co_return (co_await meta::run_transaction(context.node.meta, {.guard = context.guard}, body))
+      .status();
+}
+
 }  // namespace
 
 std::vector<Migration> list_migrations() {
   return {
       {"fence_removed_nodes", MigrationPhase::before_switch, fence_removed_nodes},
       {"index_images", MigrationPhase::before_switch, index_images},
+      {"remove_last_loss_report", MigrationPhase::after_switch, remove_last_loss_report},
   };
 }
 

@@ -2,9 +2,8 @@
 
 #include <functional>
 
-#include "control/status.pb.h"
-#include "meta/change_claim.h"
 #include "meta/cluster/node_context.h"
+#include "meta/operation_guard.h"
 
 // The conversions of etcd records that run when the cluster version rises. A new cluster runs none.
 namespace varve::control {
@@ -20,7 +19,7 @@ enum class MigrationPhase {
 struct MigrationContext {
   meta::NodeContext node;
   // Every commit of a migration compares this, so that a former controller changes nothing.
-  meta::ChangeClaim guard;
+  meta::OperationGuard guard;
 };
 
 // The controller runs the migrations of a phase in order, and repeats all of them after an error or
@@ -29,9 +28,6 @@ struct Migration {
   std::string name;
   MigrationPhase phase = MigrationPhase::before_switch;
   std::function<Task<Status>(MigrationContext)> run;
-  // Optional. An error delays both phases, for at most VersionUpgradeOptions::max_readiness_wait.
-  // The state can change after the check, so run must be safe in any state.
-  std::function<Status(const admin::ClusterStatus&)> check_readiness = {};
 };
 
 // The migrations to meta::supported_cluster_version.

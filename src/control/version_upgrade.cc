@@ -4,7 +4,8 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/catalog_index.h"
-#include "meta/transactions.h"
+#include "meta/etcd_retry.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -12,6 +13,8 @@ namespace {
 
 using meta::supported_cluster_version;
 
+// In this time, an older binary that has already passed its check of min_join_version registers.
+constexpr Duration join_delay = 2s;
 constexpr Duration probe_timeout = 2s;
 constexpr Duration retry_delay = 100ms;
 
@@ -22,12 +25,15 @@ struct VersionState {
   std::vector<meta::NodeRecord> older_nodes;  // Those that are not removed.
 };
 
-// The result is not stale.
+// The result is not stale. Waits through an etcd outage.
 Task<Result<VersionState>> read_version_state(meta::MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
-                            co_await disk::read_current_revision(meta));
+  const auto list_nodes = [&]() -> Task<Result<meta::ListResult>> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                              co_await disk::read_current_revision(meta));
+    co_return co_await meta.list(meta::node_key_prefix, revision);
+  };
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await meta.list(meta::node_key_prefix, revision));
+                            co_await meta::retry_through_outage(list_nodes));
   VersionState state;
   for (const meta::KeyValue& entry : listing.entries) {
     if (entry.key == meta::cluster_version_key) {
@@ -48,7 +54,8 @@ Task<Result<meta::Revision>> commit_version_record(meta::MetaStore& meta,
                                                    meta::VersionRecord record) {
   meta::Transaction transaction;
   transaction.put(meta::cluster_version_key, expected_revision, serialize_version_record(record));
-  const meta::CommitResult result = co_await commit_until_settled(meta, std::move(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
+                            co_await meta::commit_transaction(meta, {}, std::move(transaction)));
   if (result.is_applied) co_return result.revision;
   co_return make_error(StatusCode::kAborted, "another node is setting the cluster version");
 }
@@ -133,11 +140,10 @@ Task<Status> VersionUpgrade::advance_upgrade() {
   if (record.is_upgrade_complete()) co_return Status();
   if (record.version < supported_cluster_version) {
     if (!state.older_nodes.empty()) co_return Status();
-    VARVE_CO_RETURN_IF_ERROR(co_await check_readiness());
     record.min_join_version = std::max(record.min_join_version, supported_cluster_version);
     VARVE_CO_ASSIGN_OR_RETURN(revision,
                               co_await commit_version_record(context_.meta, revision, record));
-    co_await sleep_for(options_.join_delay);
+    co_await sleep_for(join_delay);
     VARVE_CO_RETURN_IF_ERROR(co_await check_all_nodes_are_upgraded(context_.meta));
     VARVE_CO_RETURN_IF_ERROR(co_await run_migrations(MigrationPhase::before_switch, revision));
     VARVE_CO_RETURN_IF_ERROR(co_await check_all_nodes_are_upgraded(context_.meta));
@@ -153,23 +159,10 @@ Task<Status> VersionUpgrade::advance_upgrade() {
   co_return Status();
 }
 
-Task<Status> VersionUpgrade::check_readiness() {
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
-  if (!readiness_deadline_) readiness_deadline_ = now + options_.max_readiness_wait;
-  if (now >= *readiness_deadline_) co_return Status();
-  const admin::ClusterStatus cluster_status = co_await collect_status_();
-  for (const Migration& migration : migrations_) {
-    if (!migration.check_readiness) continue;
-    if (const Status status = migration.check_readiness(cluster_status); !status.ok())
-      co_return make_error(status.code(), "migration={} is not ready: {}", migration.name, status);
-  }
-  co_return Status();
-}
-
 Task<Status> VersionUpgrade::run_migrations(MigrationPhase phase, meta::Revision revision) {
   // A migration decides from the view of the nodes, which must include this phase's record.
   while (context_.membership.get_revision() < revision) {
-    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.refresh());
+    (co_await context_.membership.refresh()).IgnoreError();
     if (context_.membership.get_revision() < revision) co_await sleep_for(retry_delay);
   }
   MigrationContext context{.node = context_};
@@ -177,7 +170,9 @@ Task<Status> VersionUpgrade::run_migrations(MigrationPhase phase, meta::Revision
     context.guard = {meta::cluster_version_key, revision};
   for (const Migration& migration : migrations_) {
     if (migration.phase != phase) continue;
-    if (const Status status = co_await migration.run(context); !status.ok())
+    const Status status =
+        co_await meta::retry_through_outage([&] { return migration.run(context); });
+    if (!status.ok())
       co_return make_error(status.code(), "migration={} failed: {}", migration.name, status);
     spdlog::info("event=migration_finished name={}", migration.name);
   }
@@ -210,12 +205,12 @@ Task<> refuse_older_peers(meta::Membership& membership, rpc::IncarnationTable& p
 
 Task<Status> exclude_unsupported_releases(meta::MetaStore& meta, rpc::RpcClient& rpc, NodeId own_id,
                                           std::string cluster_id) {
-  for (uint64_t attempt_count = 1;; ++attempt_count) {
-    const Status status = co_await try_exclude_unsupported_releases(meta, rpc, own_id, cluster_id);
-    if (status.ok() || absl::IsFailedPrecondition(status)) co_return status;
-    if (!absl::IsAborted(status) && std::has_single_bit(attempt_count))
-      spdlog::warn("event=waiting_for_etcd error=\"{}\"", status);
-    co_await sleep_for(retry_delay);
+  const auto try_once = [&] {
+    return try_exclude_unsupported_releases(meta, rpc, own_id, cluster_id);
+  };
+  while (true) {
+    const Status status = co_await meta::retry_through_outage(try_once);
+    if (!absl::IsAborted(status)) co_return status;
   }
 }
 

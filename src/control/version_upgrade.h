@@ -6,14 +6,6 @@
 
 namespace varve::control {
 
-struct VersionUpgradeOptions {
-  // In this time, an older binary that has already passed its check of min_join_version registers.
-  Duration join_delay = 2s;
-  // Bounds the wait for Migration::check_readiness. Collection is suspended meanwhile, and a
-  // cluster may need it to become ready.
-  Duration max_readiness_wait = 10min;
-};
-
 // Raises the cluster version to that of this binary, once every node that is not removed supports
 // it. The version record passes through these states, from any of which a successor continues:
 //
@@ -26,28 +18,19 @@ struct VersionUpgradeOptions {
 // the guards of the others. Thread: the control loop.
 class VersionUpgrade {
  public:
-  using StatusSource = std::function<Task<admin::ClusterStatus>()>;
+  VersionUpgrade(meta::NodeContext context, std::vector<Migration> migrations)
+      : context_(context), migrations_(std::move(migrations)) {}
 
-  VersionUpgrade(meta::NodeContext context, std::vector<Migration> migrations,
-                 StatusSource collect_status, VersionUpgradeOptions options = {})
-      : context_(context),
-        migrations_(std::move(migrations)),
-        collect_status_(std::move(collect_status)),
-        options_(options) {}
-
-  // Takes every step that is possible now. A node of an older release is no error.
+  // Takes every step that is possible now. A node of an older release is no error. It repeats a
+  // request that etcd has failed, since on a lossy network a whole attempt would rarely succeed.
   Task<Status> advance_upgrade();
 
  private:
-  Task<Status> check_readiness();
   // revision is that of the version record.
   Task<Status> run_migrations(MigrationPhase phase, meta::Revision revision);
 
   meta::NodeContext context_;
   const std::vector<Migration> migrations_;
-  const StatusSource collect_status_;
-  const VersionUpgradeOptions options_;
-  std::optional<MonotonicTime> readiness_deadline_;
 };
 
 // Fails with kFailedPrecondition if the cluster needs a newer binary. Gives a cluster without nodes

@@ -1,6 +1,7 @@
 #include "control/version_upgrade.h"
 
 #include "control/node_lifecycle.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
@@ -32,9 +33,7 @@ class UpgradingCluster : public SimulatedCluster {
 
   VersionUpgrade& create_upgrade(size_t node_index, std::vector<Migration> migrations = {}) {
     SimulatedNode& node = get_node(node_index);
-    return node.create_object<VersionUpgrade>(
-        node.get_context(), std::move(migrations),
-        []() -> Task<admin::ClusterStatus> { co_return admin::ClusterStatus(); });
+    return node.create_object<VersionUpgrade>(node.get_context(), std::move(migrations));
   }
   Status advance_upgrade(size_t node_index, VersionUpgrade& upgrade) {
     run_for(1s);
@@ -83,8 +82,7 @@ TEST(VersionUpgradeTest, SuccessorRepeatsThePhaseOfAFailedMigration) {
     return Migration{name, phase, [&, name](MigrationContext context) -> Task<Status> {
                        calls.push_back(fmt::format("{}@{}", name,
                                                    context.node.membership.get_cluster_version()));
-                       co_return name == failing_name ? absl::UnavailableError("injected")
-                                                      : Status();
+                       co_return name == failing_name ? absl::InternalError("injected") : Status();
                      }};
   };
   const std::vector<Migration> migrations{create_migration("c", MigrationPhase::after_switch),
@@ -111,7 +109,8 @@ Task<Status> write_key_after_delay(MigrationContext context) {
   co_await sleep_for(1min);
   meta::Transaction transaction;
   transaction.put("converted", {}, "");
-  co_return (co_await commit_under_claim(context.node.meta, std::move(transaction), context.guard))
+  co_return (co_await meta::commit_transaction(context.node.meta, {.guard = context.guard},
+                                               std::move(transaction)))
       .status();
 }
 
@@ -133,20 +132,14 @@ TEST(VersionUpgradeTest, FormerControllerCommitsNoMigration) {
   });
 }
 
-TEST(VersionUpgradeTest, ReadinessDelaysTheUpgradeForABoundedTime) {
+TEST(VersionUpgradeTest, OneAttemptSucceedsAlthoughEtcdLosesRequests) {
   UpgradingCluster cluster;
-  VersionUpgrade& upgrade = cluster.create_upgrade(
-      0, {{.name = "a",
-           .run = [](MigrationContext) -> Task<Status> { co_return Status(); },
-           .check_readiness =
-               [](const admin::ClusterStatus&) {
-                 return absl::UnavailableError("repair is pending");
-               }}});
-  EXPECT_THAT(cluster.advance_upgrade(0, upgrade).ToString(), HasSubstr("repair is pending"));
-  EXPECT_EQ(cluster.get_version_text(), "version=2 min_join_version=2");
-  cluster.run_for(VersionUpgradeOptions().max_readiness_wait);
-  EXPECT_OK(cluster.advance_upgrade(0, upgrade));
-  EXPECT_OK(cluster.check_upgrade_is_complete());
+  cluster.get_etcd().put("store/last_loss_report", "1");
+  cluster.get_etcd().get_options().commit_fault_probability = 0.15;
+  cluster.get_etcd().get_options().stale_read_probability = 0.3;
+  EXPECT_OK(cluster.advance_upgrade(0, cluster.create_upgrade(0, list_migrations())));
+  EXPECT_EQ(cluster.get_version_text(), "version=3 min_join_version=3");
+  EXPECT_FALSE(cluster.get_etcd().get_store().get("store/last_loss_report").exists());
 }
 
 TEST(VersionUpgradeTest, FencesARemovedNodeThatMayBePaused) {

@@ -19,11 +19,14 @@ and suspends collection, drains and removals instead of keeping their former cod
 
 Each phase begins by rewriting the version record, and each step's commits compare that revision. So a paused former controller converts nothing after its successor has finished.
 
-A step can ask to wait, for example for the end of repair. An unbounded precondition would deadlock: a full cluster is not healthy, and needs the collection that waits for the version.
-The wait is therefore bounded by 10 minutes, and a step must be safe without it.
+A step has no precondition. The first version let one wait for the end of repair, for at most 10 minutes, since a full cluster is not healthy and needs the collection that waits for the version.
+With that bound a step had to be safe in any state anyway, and the redundancy ledger did not need the wait, so it was deleted.
 
-A second deadlock was in the policy itself. A node that dies before its upgrade blocks the version, and its removal waits for the version. Raising the version once that node is lost would make an irreversible
-step depend on a timer. Instead `node remove` accepts exactly such a node. `test_upgrade_waits_for_a_stopped_node_until_it_is_removed` covers it.
+The first version also began again after any failed request. It makes about 15, and in a simulator seed whose etcd lost many requests the upgrade had not ended after 120 s. Each request is now repeated by itself:
+`OneAttemptSucceedsAlthoughEtcdLosesRequests`.
+
+The policy itself had a deadlock. A node that dies before its upgrade blocks the version, and its removal waits for the version. Raising the version once that node is lost would make an irreversible
+step depend on a timer. Instead `node remove` accepts a node that does not respond. `test_upgrade_waits_for_a_stopped_node_until_it_is_removed` covers it.
 
 ## Telling 0.2.0 from de1f7e8
 

@@ -45,8 +45,9 @@ std::vector<NodeId> Membership::list_nodes_that_block_upgrade() const {
 std::string Membership::describe_pending_upgrade() const {
   const std::vector<NodeId> ids = list_nodes_that_block_upgrade();
   if (ids.empty() || has_version(supported_cluster_version)) {
-    return fmt::format("the upgrade to cluster version {} waits for repair or for its migrations",
-                       supported_cluster_version);
+    return fmt::format(
+        "the upgrade to cluster version {} waits for the controller to run its migrations",
+        supported_cluster_version);
   }
   return fmt::format(
       "the upgrade to cluster version {} waits until nodes [{}] run this release, or are removed",
