@@ -4,6 +4,7 @@
 #include "control/grant_revocation.h"
 #include "control/grants.h"
 #include "disk/catalog/catalog.h"
+#include "disk/catalog/head_pins.h"
 
 namespace varve::control {
 namespace {
@@ -72,6 +73,16 @@ Task<Result<admin::ChangeResponse>> apply_attachment_change(meta::NodeContext co
                               exports::AttachmentName::parse(change.detach().export_name()));
     VARVE_CO_RETURN_IF_ERROR(
         co_await detach_disk(context, disks, name, change.detach().is_forced(), guard));
+  } else if (change.has_forget_gateway()) {
+    if (change.forget_gateway().empty()) co_return absl::InvalidArgumentError("the name is empty");
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const size_t state_count,
+        co_await disk::remove_pins_of_gateway(context.meta, change.forget_gateway(), guard));
+    response.set_affected_count(state_count);
+  } else if (change.has_copy_grants()) {
+    VARVE_CO_ASSIGN_OR_RETURN(const size_t grant_count,
+                              co_await copy_grants(context.meta, change.copy_grants(), guard));
+    response.set_affected_count(grant_count);
   } else {
     VARVE_CO_RETURN_IF_ERROR(validate_name(change.unblock().name()));
     VARVE_CO_ASSIGN_OR_RETURN(

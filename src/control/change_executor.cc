@@ -78,6 +78,8 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
     case admin::Change::kAttach:
     case admin::Change::kDetach:
     case admin::Change::kUnblock:
+    case admin::Change::kForgetGateway:
+    case admin::Change::kCopyGrants:
       co_return co_await apply_attachment_change(context_, disks_, std::move(change),
                                                  policy_.uses_grants, claim);
     case admin::Change::kResize:

@@ -76,6 +76,27 @@ Task<Status> add_grants(meta::MetaStore& meta, std::string client_name,
   co_return co_await put_absent_grants(meta, std::move(values), std::move(guard));
 }
 
+Task<Result<size_t>> copy_grants(meta::MetaStore& meta, admin::CopyGrants request,
+                                 meta::OperationGuard guard) {
+  VARVE_CO_RETURN_IF_ERROR(validate_name(request.source_client_name()));
+  VARVE_CO_RETURN_IF_ERROR(validate_name(request.target_client_name()));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                            co_await disk::read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(auto grants,
+                            co_await read_grants(meta, request.source_client_name(), revision));
+  if (grants.empty()) {
+    co_return make_error(StatusCode::kNotFound, "the client '{}' has no grant",
+                         request.source_client_name());
+  }
+  std::map<std::string, std::string> values;
+  for (auto& [grant, grant_revision] : grants) {
+    grant.set_client_name(request.target_client_name());
+    values[get_grant_key(grant.client_name(), DiskId{grant.disk_id()})] = grant.SerializeAsString();
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await put_absent_grants(meta, std::move(values), std::move(guard)));
+  co_return grants.size();
+}
+
 Task<Result<std::vector<VersionedGrant>>> read_grants(meta::MetaStore& meta,
                                                       std::string client_name,
                                                       meta::Revision revision) {

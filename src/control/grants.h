@@ -24,6 +24,10 @@ inline Task<Status> add_grant(meta::MetaStore& meta, const admin::Grant& grant,
   return add_grants(meta, grant.client_name(), {grant.disk_name()}, std::move(guard));
 }
 
+// Includes the grants of deleted and purged disks. Returns the number of the source's grants.
+Task<Result<size_t>> copy_grants(meta::MetaStore& meta, admin::CopyGrants request,
+                                 meta::OperationGuard guard);
+
 // Both return the grants of client_name, or of all clients if that is empty, sorted by client.
 Task<Result<std::vector<VersionedGrant>>> read_grants(meta::MetaStore& meta,
                                                       std::string client_name,

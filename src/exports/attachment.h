@@ -120,6 +120,8 @@ class Attachment {
 
   // Says that every request has a reply, and that the client will not resume the session.
   virtual void detach() {}
+  // Returns once every later owner of the disk will know of the preceding detach.
+  virtual Task<Status> wait_until_detachment_is_durable() { co_return Status(); }
   // Returns when the connection must close, with the reason.
   virtual Task<Status> wait_until_closed() = 0;
 

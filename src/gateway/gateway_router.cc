@@ -18,6 +18,7 @@ constexpr Duration max_retry_delay = 250ms;
 constexpr Duration server_list_retry_delay = 1s;
 constexpr Duration idle_ping_interval = 1s;
 constexpr Duration former_server_poll_interval = 1s;
+constexpr Duration detachment_retry_interval = 1s;
 constexpr size_t home_candidate_count = 8;
 
 // A refusal is the cluster's response; any other error is one node's.
@@ -25,28 +26,32 @@ bool is_refusal(const Status& status) {
   return absl::IsNotFound(status) || absl::IsPermissionDenied(status);
 }
 
-// Returns true if the server has confirmed NBD_CMD_DISC by ending its output.
-Task<bool> disconnect(std::unique_ptr<nbd::NbdClient> client, Duration timeout) {
-  client->request_disconnect();
-  co_return nbd::is_end_of_stream(co_await run_with_timeout(timeout, client->wait_until_closed()));
+Task<Status> request_detachment(nbd::NbdClient& client) {
+  const Status status = (co_await client.call({.command = nbd::NbdCommand::varve_detach})).status();
+  if (!absl::IsInvalidArgument(status)) co_return status;
+  // A node of cluster version 2 does not know the command.
+  client.request_disconnect();
+  const Status close_reason = co_await client.wait_until_closed();
+  co_return nbd::is_end_of_stream(close_reason) ? Status() : close_reason;
 }
 
-// client may be null. A lost detachment would keep a past state pinned for as long as its disk.
+// client may be null. A lost detachment would leave a writer that counts as crashed, or keep a past
+// state pinned.
 Task<> detach_until_confirmed(GatewayRouter& router, std::unique_ptr<nbd::NbdClient> client,
                               nbd::ExportChoice resumption,
                               std::function<void()> handle_completion) {
-  constexpr int max_resumption_count = 8;
   const Duration timeout = router.get_options().attempt_timeout;
-  for (int resumption_count = 0;; ++resumption_count) {
-    if (client != nullptr) {
-      if (co_await disconnect(std::exchange(client, nullptr), timeout)) break;
-    }
-    if (resumption_count == max_resumption_count) break;
+  for (bool is_repeated = false;; is_repeated = true) {
+    if (client != nullptr && (co_await run_with_timeout(timeout, request_detachment(*client))).ok())
+      break;
+    client.reset();
     if (resumption.extension->resumed_session_id.value() == 0) break;
+    if (is_repeated) co_await sleep_for(detachment_retry_interval);
     Result<nbd::OpenedExport> opened = co_await router.open_export(resumption, true);
     if (!opened.ok()) break;
     client = std::make_unique<nbd::NbdClient>(*std::move(opened));
   }
+  client.reset();
   handle_completion();
 }
 
@@ -171,12 +176,8 @@ Task<Result<nbd::OpenResult>> GatewayRouter::open_on_server(std::string address,
     co_return make_error(StatusCode::kUnavailable, "a resumption at address={} is pending",
                          address);
   const absl::Cleanup erase_resumption = [&] { pending_resumptions_.erase(resumption); };
-  nbd::RemoteServer& server = get_server(address);
-  if ((session_id & exports::snapshot_session_bit) != 0) {
-    co_return co_await server.run_while_responsive(
-        response_timeout, resumption_limiter_.resume_snapshot(server, std::move(choice)));
-  }
-  co_return co_await run_attempt(address, response_timeout, server.open_export(std::move(choice)));
+  co_return co_await run_attempt(address, response_timeout,
+                                 get_server(address).open_export(std::move(choice)));
 }
 
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
@@ -354,7 +355,6 @@ Task<> GatewayRouter::watch_routes() {
     if (now >= ping_time) {
       ping_time = now + idle_ping_interval;
       ping_servers_and_update_metrics();
-      resumption_limiter_.remove_unused_limits(now);
     }
     std::set<std::string> stalled_addresses;
     for (AttachmentRoute& route : routes_) {

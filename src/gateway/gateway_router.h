@@ -5,7 +5,6 @@
 
 #include "gateway/gateway_metrics.h"
 #include "gateway/gateway_options.h"
-#include "gateway/resumption_limiter.h"
 #include "gateway/tick_follower.h"
 #include "nbd/nbd_client.h"
 #include "nbd/remote_server.h"
@@ -108,7 +107,6 @@ class GatewayRouter {
   std::vector<std::string> discovered_addresses_;
   IntrusiveList<AttachmentRoute> routes_;
   std::set<Resumption> pending_resumptions_;
-  ResumptionLimiter resumption_limiter_{options_.attempt_timeout};
   bool is_server_list_suspect_ = false;
   GatewayMetrics metrics_;
   Semaphore home_mutex_{1};

@@ -145,6 +145,10 @@ Task<Status> NbdSession::receive_requests() {
     }
     const NbdCommand command = get_command(request);
     if (command == NbdCommand::disconnect) co_return co_await disconnect();
+    if (command == NbdCommand::varve_detach && choice_.extension) {
+      VARVE_CO_RETURN_IF_ERROR(co_await confirm_detachment(request.cookie));
+      co_return co_await disconnect();
+    }
     const uint32_t payload_size = get_payload_size(request);
 
     const Status status = validate_request(request, attachment_.get_info(), choice_);
@@ -255,6 +259,16 @@ Task<Status> NbdSession::finish_outstanding_requests() {
   while (!queued_writes_.empty() || !pending_writes_.empty() || !queries_.empty())
     co_await has_finished_request_.wait();
   co_return co_await output_.flush();
+}
+
+Task<Status> NbdSession::confirm_detachment(uint64_t cookie) {
+  VARVE_CO_RETURN_IF_ERROR(co_await finish_outstanding_requests());
+  if (ignores_requests_) co_return absl::UnavailableError("a write was refused before the detach");
+  attachment_.detach();
+  if (is_rule_enforced("nbd.detachment_is_durable_before_reply"))
+    VARVE_CO_RETURN_IF_ERROR(co_await attachment_.wait_until_detachment_is_durable());
+  replies_.write_success(cookie);
+  co_return Status();
 }
 
 Task<Status> NbdSession::disconnect() {

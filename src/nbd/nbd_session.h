@@ -62,6 +62,7 @@ class NbdSession {
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();
   Task<Status> disconnect();
+  Task<Status> confirm_detachment(uint64_t cookie);
   Task<Status> probe_client();
   Task<Status> probe_client_for_tracker();
   void refuse_request(const NbdRequestHeader& request, const Status& status);

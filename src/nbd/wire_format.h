@@ -129,6 +129,7 @@ enum class NbdCommand : uint16_t {
   block_status = 7,
   varve_raise_floor = 0x5620,  // offset is the time, and cookie its checksum. It has no reply.
   varve_refresh_floor = 0x5621,
+  varve_detach = 0x5622,  // Like disconnect, with a reply once the detachment is durable.
 };
 
 inline constexpr uint16_t nbd_chunk_error_bit = 1U << 15;

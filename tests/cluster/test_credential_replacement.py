@@ -3,10 +3,8 @@
 import os
 import re
 
-import pytest
-
 from local_cluster import BINARY, MEBIBYTE, REPOSITORY, is_listening, run_program, wait_until
-from nbd_client import NbdClient, NbdError
+from nbd_client import NbdClient
 from reconnection import create_export
 from secured_cluster import SecuredCluster
 
@@ -32,10 +30,11 @@ def test_running_client_continues_under_the_replacement_credential():
         address = cluster.start_gateway("--cluster", bundle)
         with NbdClient(address, "web") as client:
             client.write(0, b"old")
-            errors = run_documented_commands(cluster).stderr
-            assert re.findall(r"not granted: (\S+)", errors) == ["reused"]
-            assert sorted(grant["disk"] for grant in cluster.run_json("client", "list")
-                          if grant["client"] == "hypervisor-2") == ["base", "web"]
+            run_documented_commands(cluster)
+            for options, disk_names in (((), ["base", "web"]), (("--deleted",), ["reused"])):
+                grants = cluster.run_json("client", "list", *options)
+                assert sorted(grant["disk"] for grant in grants
+                              if grant["client"] == "hypervisor-2") == disk_names
 
             cluster.gateways[address].kill()
             cluster.gateways[address].wait()
@@ -46,7 +45,6 @@ def test_running_client_continues_under_the_replacement_credential():
             assert client.read(0, 6) == b"oldnew"
 
 
-@pytest.mark.xfail(strict=True, raises=NbdError, reason="a deleted image cannot be granted")
 def test_reader_of_a_replaced_image_continues_under_the_replacement_credential():
     with SecuredCluster() as cluster:
         cluster.start()
@@ -65,3 +63,25 @@ def test_reader_of_a_replaced_image_continues_under_the_replacement_credential()
             cluster.start_gateway("--cluster", cluster.directory / "clients/hypervisor-2",
                                   address=address)
             assert reader.read(0, 3) == b"old"
+
+
+def test_forget_releases_only_the_past_states_that_a_gateway_has_left():
+    with SecuredCluster() as cluster:
+        cluster.start()
+        bundle = cluster.issue_client("hypervisor-1")
+        create_export(cluster, "base", b"image")
+        cluster.run("client", "grant", "hypervisor-1", "base")
+        address = cluster.start_gateway("--cluster", bundle)
+
+        def forget_client(name):
+            return cluster.run_json("client", "forget", name)["released_count"]
+
+        reader = NbdClient(address, "base")
+        assert forget_client("hypervisor-1") == 0
+        assert reader.read(0, 5) == b"image"
+        cluster.gateways[address].kill()
+        cluster.gateways[address].wait()
+        reader.socket.close()
+        assert forget_client("hypervisor-2") == 0
+        wait_until(lambda: forget_client("hypervisor-1") == 1, "the image was released")
+        assert forget_client("hypervisor-1") == 0

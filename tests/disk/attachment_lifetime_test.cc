@@ -3,6 +3,7 @@
 #include "disk/disk_cluster.h"
 #include "disk/nbd_disk_cluster.h"
 #include "disk/state/attachment_rules.h"
+#include "disk/state/attachment_table.h"
 #include "runtime/combinators.h"
 #include "support/known_failure.h"
 
@@ -48,6 +49,10 @@ size_t count_remaining_pins(DiskCluster& cluster, Duration elapsed_time) {
   time.uptime += elapsed_time;
   EXPECT_OK(cluster.run_admin(remove_abandoned_pins(context.meta, time)));
   return cluster.run_admin(context.meta.list(pin_key_prefix))->entries.size();
+}
+
+meta::MetaStore& get_meta(DiskCluster& cluster) {
+  return cluster.get_node(DiskCluster::node_count - 1).get_context().meta;
 }
 
 Status create_shared_disk(DiskCluster& cluster) {
@@ -107,21 +112,48 @@ TEST(AttachmentLifetimeTest, AbandonedPinStaysUntilItsDiskIsPurged) {
   EXPECT_EQ(count_remaining_pins(cluster, abandoned_pin_lifetime), 0);
 }
 
-TEST(AttachmentLifetimeTest, PinOfAGatewayThatNeverReturnsIsRemoved) {
+TEST(AttachmentLifetimeTest, PinOfAGatewayThatNeverReturnsIsRemovedByItsName) {
   NbdDiskCluster cluster(false);
   ASSERT_OK(cluster.write(*cluster.connect(NbdDiskCluster::gateway_address), text));
   auto client = cluster.run(
       nbd::NbdClient::connect(cluster.get_driver(), NbdDiskCluster::gateway_address, "a@1"));
   ASSERT_OK(client.status());
   ASSERT_EQ(count_remaining_pins(cluster, 0s), 1);
+  const auto forget_gateway = [&](std::string name) {
+    return cluster.run_admin(remove_pins_of_gateway(get_meta(cluster), std::move(name), {}))
+        .value();
+  };
+  EXPECT_EQ(forget_gateway("gateway"), 0);
   cluster.get_gateway_host().kill();
   client->reset();
   cluster.run_for(1min);
-  expect_known_failure("the pin remains", [&] {
-    return count_remaining_pins(cluster, 1000 * abandoned_pin_lifetime) == 0
-               ? Status()
-               : absl::InternalError("the pin remains");
+  EXPECT_EQ(forget_gateway("other"), 0);
+  EXPECT_EQ(count_remaining_pins(cluster, 1000 * abandoned_pin_lifetime), 1);
+  EXPECT_EQ(forget_gateway("gateway"), 1);
+  EXPECT_EQ(count_remaining_pins(cluster, 0s), 0);
+}
+
+TEST(AttachmentLifetimeTest, ResumedPastStateIsClosedIfItsPinIsRemovedBeforeTheCopy) {
+  DiskCluster cluster;
+  const TestClient snapshot = open_past_state(cluster).value();
+  const exports::AttachRequest resumption = make_resumption(snapshot);
+  cluster.detach(snapshot);
+  ASSERT_EQ(count_remaining_pins(cluster, 0s), 1);
+  const simulator::Host* const server = &cluster.get_host(0);
+  cluster.get_etcd().set_commit_hook([server](const simulator::Host& host,
+                                              const meta::Transaction& transaction) {
+    const bool has_pin = std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
+      return mutation.key.starts_with(pin_key_prefix);
+    });
+    return has_pin && &host == server ? simulator::CommitFault::hold : simulator::CommitFault::none;
   });
+  const TestClient resumed = cluster.attach(0, resumption).value();
+  EXPECT_EQ(cluster.read_text(resumed, 0, block_size).value(), text);
+  ASSERT_EQ(cluster.run_admin(remove_pins_of_gateway(get_meta(cluster), "", {})).value(), 1);
+  cluster.get_etcd().set_commit_hook({});
+  cluster.run_for(1min);
+  EXPECT_EQ(cluster.read_text(resumed, 0, block_size).status().code(), StatusCode::kUnavailable);
+  EXPECT_EQ(cluster.read_text(cluster.attach(0, resumption).value(), 0, block_size).value(), text);
 }
 
 TEST(AttachmentLifetimeTest, PastStateWithoutAPinIsResumedByName) {
@@ -354,13 +386,53 @@ TEST(AttachmentLifetimeTest, MoveAfterManyDisconnectsDoesNotWaitForAStalledFold)
   expect_known_failure("fold", [] { return move_during_stalled_fold(max_detachment_count + 1); });
 }
 
+// The owner cannot commit the detachment before it fails.
+Status delete_after_unrecorded_disconnect(const char* address, Duration outage_duration) {
+  NbdDiskCluster cluster(/*is_shared=*/false);
+  const auto client = cluster.connect(address);
+  VARVE_RETURN_IF_ERROR(cluster.write(*client, text));
+  const simulator::Host* const owner = &cluster.get_host(0);
+  cluster.get_etcd().set_commit_hook(
+      [owner](const simulator::Host& host, const meta::Transaction&) {
+        return &host == owner ? simulator::CommitFault::hold : simulator::CommitFault::none;
+      });
+  cluster.run(client->disconnect());
+  cluster.run_for(outage_duration);
+  cluster.get_host(0).kill();
+  cluster.run_for(10s);
+  return delete_without_force(cluster);
+}
+
 TEST(AttachmentLifetimeTest, DisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {
-  expect_known_failure("is fenced", [] {
-    return write_after_disconnects(1, true, [](DiskCluster& cluster) {
-      cluster.get_host(0).kill();
-      return Status();
-    });
+  expect_rule_is_necessary("nbd.detachment_is_durable_before_reply", "is attached", [] {
+    return delete_after_unrecorded_disconnect(NbdDiskCluster::gateway_address, 100ms);
   });
+  EXPECT_OK(delete_after_unrecorded_disconnect(NbdDiskCluster::gateway_address, 2min));
+}
+
+TEST(AttachmentLifetimeTest, DirectDisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {
+  expect_known_failure("is attached", [] {
+    return delete_after_unrecorded_disconnect(NbdDiskCluster::owner_address, 100ms);
+  });
+}
+
+TEST(AttachmentLifetimeTest, RecordKeepsItsDetachmentsWhenOlderSessionsDetach) {
+  DiskRecord record;
+  record.set_epoch(1);
+  Condition disk_changed;
+  AttachmentTable table(record, {}, disk_changed);
+  std::vector<SessionId> ids;
+  while (ids.size() <= max_detachment_count) {
+    ids.push_back(table.allocate_id());
+    table.record_entry({.session_id = ids.back(), .request_number = 1}, /*is_disk_shared=*/true);
+  }
+  table.detach(ids.back());
+  table.copy_detachments_to(record);
+  for (const SessionId id : ids) table.detach(id);
+  table.copy_detachments_to(record);
+  EXPECT_EQ(record.detachments_size(), max_detachment_count);
+  EXPECT_FALSE(table.is_detachment_missing_from(record, ids.back()));
+  EXPECT_FALSE(table.has_detachments_missing_from(record));
 }
 
 }  // namespace

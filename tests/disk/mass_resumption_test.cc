@@ -1,6 +1,5 @@
 #include "disk/catalog/head_pins.h"
 #include "disk/nbd_disk_cluster.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -75,12 +74,13 @@ TEST_F(MassResumptionTest, AllReadersOfOneStateResumeWithASlowEtcd) {
   connect_readers_of_one_state();
   restart_all_servers();
   limit_commit_rate(20ms);
-  EXPECT_EQ(count_correct_reads(150s), reader_count);
+  EXPECT_EQ(count_correct_reads(10s), reader_count);
+  cluster_.run_for(150s);
   const auto& store = cluster_.get_etcd().get_store();
   EXPECT_LE(store.list(pin_key_prefix, store.get_revision()).entries.size(), 4 * reader_count);
 }
 
-TEST_F(MassResumptionTest, StalledResumptionsDelayNoWriterAndNoOtherDisk) {
+TEST_F(MassResumptionTest, StalledCommitsOfPinsDelayNoReaderAndNoWriter) {
   connect_readers_of_one_state();
   ASSERT_OK(cluster_.create_disk("b"));
   const Result<TestClient> other_writer = cluster_.attach(0, "b");
@@ -102,7 +102,7 @@ TEST_F(MassResumptionTest, StalledResumptionsDelayNoWriterAndNoOtherDisk) {
         return is_held ? simulator::CommitFault::hold : simulator::CommitFault::none;
       });
   restart_all_servers();
-  ASSERT_EQ(count_correct_reads(12s), 0);
+  EXPECT_EQ(count_correct_reads(12s), reader_count);
 
   restart_all_servers();
   const MonotonicTime start_time = get_time();
@@ -127,10 +127,7 @@ TEST_F(MassResumptionTest, AllReadersOfManyDisksResumeWithASlowEtcd) {
   ASSERT_EQ(count_correct_reads(10s), reader_count);
   restart_all_servers();
   limit_commit_rate(20ms);
-  expect_known_failure("readers have not resumed", [&]() -> Status {
-    if (count_correct_reads(150s) == reader_count) return {};
-    return absl::DeadlineExceededError("some readers have not resumed after 150 s");
-  });
+  EXPECT_EQ(count_correct_reads(10s), reader_count);
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 # An open past state was unpinned after an hour
 
-Date: 2027-01-09. Commit: 1f59eef. Status: open.
+Date: 2027-01-09. Commit: 1f59eef. Status: fixed.
 
 **Found** in the documented limits, by a model listing the promises.
 
@@ -14,4 +14,4 @@ so repeated resumptions no longer push other attachments past the limit of 4,096
 **Test.** `AbandonedPinStaysUntilItsDiskIsPurged`. It replaces a test of the expiry, whose second half is now `PastStateWithoutAPinIsResumedByName`.
 
 **Cost.** Nothing tells a dead gateway from one that is cut off. So a hypervisor that crashes with a past state open keeps the history that the disk had then from
-collection, until the disk is purged or expires after its deletion. No command lists or releases such a pin. That breaks the promise that collection eventually removes everything else: `PinOfAGatewayThatNeverReturnsIsRemoved` is expected to fail.
+collection, until the disk is purged or expires after its deletion. So a pin records its gateway's name, and `varve client forget` releases it: `PinOfAGatewayThatNeverReturnsIsRemovedByItsName`. A pin of cluster version 2 has no name until it is resumed.

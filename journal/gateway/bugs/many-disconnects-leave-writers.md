@@ -20,8 +20,9 @@ A move waits for that head in place of a handover, and an idle disk stays owned 
 **Cost.** No format or protocol changed. A move just after more than 256 disconnects blocks writes for a fold, and is refused while the store has no space for the head.
 An owner of an older release still forgets detachments, and the writers that it has left remain. Speed was not measured.
 
-**Still open.** A detachment is lost if its owner fails before it is durable: one etcd commit for up to 16, otherwise up to a second or a fold, and longer while etcd is away or the store is full.
-Each such writer counts like one that crashed. `DisconnectJustBeforeTheOwnerFailsLeavesNoWriter` shows it. Left to try: the owner confirms a durable detachment, and the gateway
-repeats it on the next owner until then. That needs a new message, since `NBD_CMD_DISC` has no reply.
+**Second fix.** A detachment was lost if its owner failed before it was durable: one etcd commit for up to 16, otherwise up to a second or a fold, and longer while etcd is away or the store is full.
+The owner now confirms a durable detachment to the gateway, which repeats it until then: `DisconnectJustBeforeTheOwnerFailsLeavesNoWriter`. The record keeps the detachments that it has, instead of those of the oldest sessions.
+
+**Still open.** Nobody repeats the detachment of a client without a gateway. `DirectDisconnectJustBeforeTheOwnerFailsLeavesNoWriter` is expected to fail.
 
 **Open, caused by the fix.** A model found that after more than 256 disconnects, a disk cannot be moved while its owner cannot fold. The writer continues, and the former bug fenced it, so the fix stays. `MoveAfterManyDisconnectsDoesNotWaitForAStalledFold` is expected to fail.

@@ -1,8 +1,8 @@
 # Thousands of simultaneous resumptions made no progress
 
-Date: 2027-01-09. Commit: 0df2aaa. Status: open.
+Date: 2027-01-09. Commit: 0df2aaa. Status: fixed.
 
-**Found by** a model testing with 4,600 readers of one image on one gateway. It is fixed for the readers of one disk or image, and open for those of many.
+**Found by** a model testing with 4,600 readers of one image on one gateway. The first fix covered the readers of one disk or image, and the second replaced it.
 
 **How it showed.** After a restart of all nodes or of the gateway, 204 to 1,007 readers resumed, and then none for the remaining 90 or 170 s. The pins grew to as many as 36,000, and `disk create` took over 12 s.
 
@@ -31,6 +31,8 @@ Commands were timed only after the readers had resumed (0.2 s). Until then they 
 **Cost.** Beyond 128 readers of one disk per gateway and node, or 4 after a timeout, a reader can spend 10 s instead of 5 s on a node that responds to pings but completes no handshake.
 Those readers also resume in batches, which matters where each attempt is slow, as when it waits 0.8 s for a former server that is paused. Neither was measured. No format or protocol changed.
 
-**Still open.** The readers of many different disks or images are not bounded: `AllReadersOfManyDisksResumeWithASlowEtcd`, in which none of 800 resumes within 150 s. It was shown only in the simulator.
-The bound is also per gateway and node, so many gateways or nodes multiply it; that and writable disks were not tried. Left to try: a node cancels an attempt whose channel is closed, or serves a gateway's retry
-from the attempt that is still running, and commits the pins of concurrent resumptions in one transaction.
+**Second fix.** The first did not bound the readers of many different disks. Now a resumption only reads the session's pin, and the node publishes its copy in the background, at most 4 at a time per thread.
+An abandoned attempt cancels its copy. If the source is removed first, the connection closes, and the gateway resumes by name. `ResumptionLimiter` is deleted.
+`AllReadersOfManyDisksResumeWithASlowEtcd` requires 800 readers to resume within 10 s at 50 commits per second, and `StalledCommitsOfPinsDelayNoReaderAndNoWriter` with no commit of a pin at all.
+
+**Rejected.** A pin without a holder, which would need no copy: nothing would tell a running reader of a purged disk from a dead one, and the shares of a rate limit count the holders.

@@ -19,6 +19,12 @@ struct GrantArguments {
   bool is_forced = false;
 };
 
+struct CopyArguments {
+  std::string source_name;
+  std::string target_name;
+  bool is_forced = false;
+};
+
 Status run_issue(const GlobalOptions& options, const IssueArguments& arguments) {
   VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
                          node::load_cluster_config(options.get_cluster_path()));
@@ -97,6 +103,31 @@ Task<Status> run_revoke(Session& session, const GrantArguments& arguments) {
   return change_grants(session, arguments, /*is_revocation=*/true);
 }
 
+Task<Status> run_copy_grants(Session& session, const CopyArguments& arguments) {
+  if (!arguments.is_forced)
+    VARVE_CO_RETURN_IF_ERROR(co_await check_client_exists(session, arguments.target_name));
+  admin::Change change;
+  change.mutable_copy_grants()->set_source_client_name(arguments.source_name);
+  change.mutable_copy_grants()->set_target_client_name(arguments.target_name);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await session.admin.apply_change(change));
+  print_result(session.is_json,
+               {{"client", arguments.target_name}, {"grant_count", response.affected_count()}},
+               fmt::format("Copied the grants of {} to {}: {}", arguments.source_name,
+                           arguments.target_name, response.affected_count()));
+  co_return Status();
+}
+
+Task<Status> run_forget(Session& session, const std::string& gateway_name) {
+  admin::Change change;
+  change.set_forget_gateway(gateway_name);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await session.admin.apply_change(change));
+  print_result(session.is_json,
+               {{"client", gateway_name}, {"released_count", response.affected_count()}},
+               fmt::format("Released the images and past states that {} had left open: {}",
+                           gateway_name, response.affected_count()));
+  co_return Status();
+}
+
 Task<Status> run_list(Session& session, const bool& are_deleted) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await query_grants(session));
   Json values = Json::array();
@@ -160,6 +191,25 @@ void add_client_commands(CommandLine& command_line) {
   add_grant_command({"revoke", "Close a client's connections to disks, and refuse new ones",
                      "varve client revoke hypervisor-1 web-1"},
                     run_revoke);
+  auto copy = command_line.add_command(
+      group,
+      {"copy-grants", "Give a client all grants of another, also those of deleted disks and images",
+       "varve client copy-grants hypervisor-1 hypervisor-2"},
+      run_copy_grants);
+  add_name_option(copy.app, "source", copy.arguments.source_name, "The client that has the grants");
+  add_name_option(copy.app, "target", copy.arguments.target_name, "The client that gets them");
+  copy.app.add_flag("--force", copy.arguments.is_forced,
+                    "Accept a target that was not issued from this directory");
+  auto forget = command_line.add_command(
+      group,
+      {"forget", "Release the images and past states of a gateway that will not return",
+       "varve client forget hypervisor-1"},
+      run_forget);
+  forget.app
+      .add_option("client", forget.arguments,
+                  "The gateway's credential, or its IP address in a plaintext cluster")
+      ->type_name("NAME")
+      ->required();
   auto list =
       command_line.add_command(group, {"list", "List the grants", "varve client list"}, run_list);
   list.app.add_flag("--deleted", list.arguments, "List the grants of deleted disks and images");

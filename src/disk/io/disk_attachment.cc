@@ -177,7 +177,17 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   void detach() override {
-    if (state_.close_reason.ok()) disk_.attachments.detach(get_info().session_id);
+    if (!state_.close_reason.ok()) return;
+    state_.has_written = false;
+    disk_.attachments.detach(get_info().session_id);
+  }
+
+  Task<Status> wait_until_detachment_is_durable() override {
+    while (state_.close_reason.ok() && disk_.attachments.is_detachment_missing_from(
+                                           disk_.record.value, get_info().session_id)) {
+      co_await disk_.changed.wait();
+    }
+    co_return state_.close_reason;
   }
 
   Task<Status> wait_until_closed() override {

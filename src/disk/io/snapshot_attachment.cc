@@ -7,12 +7,13 @@ namespace varve::disk {
 
 namespace {
 
-std::shared_ptr<SnapshotRateLimiter> get_rate_limiter(StreamState& stream, DiskId disk_id) {
+std::shared_ptr<SnapshotRateLimiter> get_rate_limiter(OwnedStream& holder, DiskId disk_id) {
+  StreamState& stream = holder.get_state();
   auto& limiters = stream.snapshot_rate_limiters;
   std::erase_if(limiters, [](const auto& entry) { return entry.second.expired(); });
   std::shared_ptr<SnapshotRateLimiter> limiter = limiters[disk_id].lock();
   if (limiter == nullptr) {
-    limiter = std::make_shared<SnapshotRateLimiter>(stream.context.meta, disk_id);
+    limiter = std::make_shared<SnapshotRateLimiter>(stream.context.meta, disk_id, holder.get_id());
     limiters[disk_id] = limiter;
   }
   return limiter;
@@ -45,13 +46,22 @@ class SnapshotAttachment final : public ReadingAttachment {
 
   void detach() override { pin_->end_attachment(); }
   Task<Status> wait_until_closed() override {
-    co_await holder_->wait_until_fenced();
+    Condition may_be_closed;
+    const auto notify_after = [&](Task<> wait) -> Task<> {
+      co_await wait;
+      may_be_closed.notify_all();
+    };
+    TaskGroup tasks;
+    tasks.spawn(notify_after(holder_->wait_until_fenced()));
+    tasks.spawn(notify_after(pin_->wait_until_lost()));
+    while (get_close_reason().ok()) co_await may_be_closed.wait();
     co_return get_close_reason();
   }
 
  private:
   const history::BlockMap& get_block_map() const override { return *block_map_; }
   Status get_close_reason() const override {
+    if (pin_->is_lost()) return absl::UnavailableError("the pin of the state has been removed");
     return holder_->is_fenced() ? absl::UnavailableError("this server has been fenced") : Status();
   }
   bool is_immutable() const override { return true; }
@@ -67,7 +77,7 @@ class SnapshotAttachment final : public ReadingAttachment {
   std::unique_ptr<HeadPins::Pin> pin_;
   std::shared_ptr<OwnedStream> holder_;
   const std::shared_ptr<SnapshotRateLimiter> rate_limiter_ =
-      get_rate_limiter(holder_->get_state(), get_info().disk_id);
+      get_rate_limiter(*holder_, get_info().disk_id);
 };
 
 }  // namespace

@@ -11,8 +11,8 @@ constexpr Duration refresh_interval = 1s;
 
 }  // namespace
 
-SnapshotRateLimiter::SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id)
-    : meta_(meta), disk_id_(disk_id) {
+SnapshotRateLimiter::SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id, StreamId stream_id)
+    : meta_(meta), disk_id_(disk_id), stream_id_(stream_id) {
   tasks_.spawn(follow_limits());
 }
 
@@ -61,7 +61,7 @@ Task<Status> SnapshotRateLimiter::load_limits() {
   settings_ = settings;
   if (!RateLimiter::has_limits(settings_)) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult pins, co_await meta_.list(pin_key_prefix));
-  std::set<uint64_t> stream_ids;
+  std::set<uint64_t> stream_ids{get_value(stream_id_)};  // Its own pin may be unpublished yet.
   for (const meta::KeyValue& entry : pins.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto pin, meta::parse_versioned<PinRecord>(entry));
     if (DiskId{pin.value.disk_id()} == disk_id_ && pin.value.stream_id() != 0 &&
@@ -69,7 +69,7 @@ Task<Status> SnapshotRateLimiter::load_limits() {
       stream_ids.insert(pin.value.stream_id());
     }
   }
-  set_share_count(std::max<int64_t>(std::ssize(stream_ids), 1));
+  set_share_count(std::ssize(stream_ids));
   co_return Status();
 }
 

@@ -11,7 +11,7 @@ namespace varve::disk {
 // limits and the pins are read from etcd once a second. Thread: the stream's event loop.
 class SnapshotRateLimiter {
  public:
-  SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id);
+  SnapshotRateLimiter(meta::MetaStore& meta, DiskId disk_id, StreamId stream_id);
 
   // Call it for each request.
   bool has_limits();
@@ -27,6 +27,7 @@ class SnapshotRateLimiter {
 
   meta::MetaStore& meta_;
   const DiskId disk_id_;
+  const StreamId stream_id_;
   DiskSettings settings_;
   int64_t share_count_ = 1;
   MonotonicTime base_time_ = Scheduler::get_current().get_monotonic_time();

@@ -100,6 +100,7 @@ Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
     co_return make_error(StatusCode::kAborted, "a record of disk_id={} has changed", disk.get_id());
   }
   disk.record = {std::move(record), result.revision};
+  disk.changed.notify_all();
   co_return Status();
 }
 

@@ -97,6 +97,12 @@ Task<Result<ResolvedVersion>> resolve_snapshot(ServerContext& context, DiskRecor
   co_return version;
 }
 
+// The name by which `client forget` selects the pins of the sender of request.
+std::string get_gateway_name(const exports::AttachRequest& request) {
+  if (!request.client_name.empty()) return request.client_name;
+  return request.client_address.substr(0, request.client_address.rfind(':'));
+}
+
 }  // namespace
 
 DiskServer::DiskServer(meta::NodeContext node, uint32_t thread_index, store::ObjectStore& store,
@@ -156,7 +162,8 @@ Task<Result<exports::AttachResult>> DiskServer::open_snapshot_session(
                                           : 0};
   VARVE_CO_ASSIGN_OR_RETURN(
       exports::AttachResult result,
-      co_await attach_snapshot(std::move(version), id, /*is_resumption=*/false));
+      co_await attach_snapshot(std::move(version), id, get_gateway_name(request),
+                               /*is_resumption=*/false));
   exports::Attachment& session = *std::get<std::unique_ptr<exports::Attachment>>(result);
   VARVE_CO_RETURN_IF_ERROR(co_await admit_read_only_session(std::move(request), session, origins_));
   co_return result;
@@ -164,9 +171,11 @@ Task<Result<exports::AttachResult>> DiskServer::open_snapshot_session(
 
 Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion version,
                                                                 SessionId session_id,
+                                                                std::string gateway_name,
                                                                 bool is_resumption) {
-  VARVE_CO_ASSIGN_OR_RETURN(PinnedVersion pinned, co_await pin_version(std::move(version.record),
-                                                                       version.point, session_id));
+  VARVE_CO_ASSIGN_OR_RETURN(PinnedVersion pinned,
+                            co_await pin_version(std::move(version.record), version.point,
+                                                 session_id, std::move(gateway_name)));
   Result<std::unique_ptr<history::BlockMap>> opened_map = co_await snapshot_maps_.open_block_map(
       DiskId{pinned.version.record.id()}, pinned.version.head, pinned.version.sequence);
   // No gateway has learned the id of a new attachment, so none would ever detach it.
@@ -203,7 +212,8 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
     }
   } else {
     pin = co_await retry_with_backoff(timeout, [&](bool) {
-      return pins_.copy_pin(disk_id, request.resumed_session_id, holder->get_id());
+      return pins_.copy_pin(disk_id, request.resumed_session_id, holder->get_id(),
+                            get_gateway_name(request));
     });
   }
   if (absl::IsNotFound(pin.status())) {  // The state may still be inside its retention window.
@@ -215,7 +225,7 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
       co_return pin.status();
     }
     co_return co_await attach_snapshot(*std::move(version), request.resumed_session_id,
-                                       /*is_resumption=*/true);
+                                       get_gateway_name(request), /*is_resumption=*/true);
   }
   VARVE_CO_RETURN_IF_ERROR(pin.status());
   const PinRecord& record = (*pin)->get_record();
@@ -354,7 +364,8 @@ Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record,
 }
 
 Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint point,
-                                                    SessionId session_id) {
+                                                    SessionId session_id,
+                                                    std::string gateway_name) {
   const Duration timeout = context_.options.operation_timeout;
   co_return co_await retry_with_backoff(timeout, [&](bool) -> Task<Result<PinnedVersion>> {
     PinnedVersion pinned;
@@ -366,6 +377,7 @@ Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint
     pin.set_head(serialize_hash(pinned.version.head_hash));
     pin.set_stream_id(get_value(pinned.holder->get_id()));
     pin.set_session_id(get_value(session_id));
+    pin.set_gateway_name(gateway_name);
     pin.set_disk_id(record.id());
     pin.set_sequence(get_value(pinned.version.sequence));
     VARVE_CO_ASSIGN_OR_RETURN(pinned.pin, co_await pins_.create_pin(std::move(pin), gc_epoch));

@@ -52,7 +52,7 @@ class DiskServer final : public exports::ExportProvider {
   Task<Result<ResolvedVersion>> resolve_version(DiskRecord record, DiskPoint point);
   // session_id is not zero if a gateway is to resume the pin.
   Task<Result<PinnedVersion>> pin_version(DiskRecord record, DiskPoint point,
-                                          SessionId session_id = {});
+                                          SessionId session_id = {}, std::string gateway_name = {});
 
   // The receiving side of owner_protocol.h.
   ProbeResponse handle_probe(const ProbeRequest& request);
@@ -78,7 +78,7 @@ class DiskServer final : public exports::ExportProvider {
   Task<Result<exports::AttachResult>> open_snapshot_session(NamedVersion version,
                                                             exports::AttachRequest request);
   Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version, SessionId session_id,
-                                                      bool is_resumption);
+                                                      std::string gateway_name, bool is_resumption);
   Task<Result<exports::AttachResult>> resume_snapshot(exports::AttachRequest request);
   Task<Result<OwnerResponse>> try_call_owner(OwnerRequest request);
   Task<Result<NodeId>> find_owner(DiskId disk_id);

@@ -1,7 +1,6 @@
 #include "disk/state/attachment_table.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/safety_rule.h"
 
@@ -103,19 +102,38 @@ void AttachmentTable::drop_folded_detachments(const history::DiskHead& head) {
   });
 }
 
+std::set<SessionId> AttachmentTable::select_detachments(const DiskRecord& record) const {
+  std::set<SessionId> ids;
+  for (const Detachment& detachment : record.detachments()) {
+    const SessionId id{detachment.session_id()};
+    if (detachments_.contains(id)) ids.insert(id);
+  }
+  for (const auto& [id, writer] : detachments_) {
+    if (ids.size() >= max_detachment_count) break;
+    ids.insert(id);
+  }
+  return ids;
+}
+
+bool AttachmentTable::is_detachment_missing_from(const DiskRecord& record, SessionId id) const {
+  return detachments_.contains(id) &&
+         !std::ranges::binary_search(record.detachments(), get_value(id), {},
+                                     &Detachment::session_id);
+}
+
 bool AttachmentTable::has_detachments_missing_from(const DiskRecord& record) const {
-  return !std::ranges::includes(
-      record.detachments(), std::views::keys(detachments_) | std::views::take(max_detachment_count),
-      {}, [](const Detachment& detachment) { return SessionId{detachment.session_id()}; });
+  return std::ranges::any_of(select_detachments(record),
+                             [&](SessionId id) { return is_detachment_missing_from(record, id); });
 }
 
 void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
   if (last_refusal_.time_ns() != 0) *record.mutable_last_refusal() = last_refusal_;
+  const std::set<SessionId> ids = select_detachments(record);
   record.clear_detachments();
-  for (const auto& [id, writer] : detachments_ | std::views::take(max_detachment_count)) {
+  for (const SessionId id : ids) {
     Detachment& detachment = *record.add_detachments();
     detachment.set_session_id(get_value(id));
-    detachment.set_last_request_number(writer.last_request_number);
+    detachment.set_last_request_number(detachments_.at(id).last_request_number);
   }
 }
 

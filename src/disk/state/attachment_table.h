@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "disk/state/attachment_rules.h"
 #include "disk/state/block_range.h"
@@ -82,9 +83,11 @@ class AttachmentTable {
   size_t get_detachment_count() const { return detachments_.size(); }
   // True if the record cannot carry every detachment, so that the disk needs a new head.
   bool has_excess_detachments() const { return detachments_.size() > max_detachment_count; }
-  // These cover the max_detachment_count oldest sessions.
+  bool is_detachment_missing_from(const DiskRecord& record, SessionId id) const;
+  // True if copy_detachments_to would add one.
   bool has_detachments_missing_from(const DiskRecord& record) const;
-  // Also copies the last refusal.
+  // Keeps those that record has until a head makes them obsolete, since their gateways have been
+  // told that they are durable. Also copies the last refusal.
   void copy_detachments_to(DiskRecord& record) const;
 
   const HandshakeRefusal& get_last_refusal() const { return last_refusal_; }
@@ -116,6 +119,7 @@ class AttachmentTable {
     SequenceNumber last_sequence{};  // No later entry is the writer's.
   };
 
+  std::set<SessionId> select_detachments(const DiskRecord& record) const;
   void close(OpenSession& session, const Status& reason);
 
   DiskEpoch epoch_;
