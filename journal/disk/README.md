@@ -31,7 +31,6 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | open |
 | [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | open |
-| [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | open |
 | [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | open |
 | [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | limit |
 | [An abandoned write replaced an acknowledged one on a shared disk](bugs/abandoned-write-on-shared-disk.md) | 2027-01-09 | fixed |
@@ -56,6 +55,7 @@ Generated by `scripts/index-journal`.
 | [The health was `ok` after a check of three losses that a stopped node had made inconclusive](bugs/inconclusive-check-is-forgotten.md) | 2027-01-09 | fixed |
 | [A gateway restarted the reads of a rate-limited past state](bugs/limited-past-state-restarts.md) | 2027-01-09 | fixed |
 | [A lost block of an unfolded write blocked folds and collection](bugs/lost-reference-blocks-folds.md) | 2027-01-09 | fixed |
+| [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | fixed |
 | [History could not expire once other files had taken the reserves](bugs/other-files-block-expiry.md) | 2027-01-09 | fixed |
 | [A node that was cut off aborted while it checked an owner](bugs/owner-check-reads-failed-probe.md) | 2027-01-09 | fixed |
 | [A node that alone lacked etcd kept its disks](bugs/owner-without-etcd-keeps-disks.md) | 2027-01-09 | fixed |

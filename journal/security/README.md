@@ -14,7 +14,6 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [Replacing a credential silently skipped a deleted image](bugs/replacement-credential-skips-deleted-images.md) | 2027-01-09 | open |
 | [An added node accepted revoked credentials](bugs/added-node-accepts-revoked-credential.md) | 2027-01-09 | fixed |
 | [An added node revoked the name of an etcd member](bugs/added-node-revokes-etcd-member.md) | 2027-01-09 | fixed |
 | [A caller chose the audit time](bugs/audit-time.md) | 2027-01-09 | fixed |
@@ -28,6 +27,7 @@ Generated by `scripts/index-journal`.
 | [A revoked client's relayed requests went on being applied](bugs/relayed-requests-outlast-revocation.md) | 2027-01-09 | fixed |
 | [Replacing a host revived a revoked credential](bugs/replaced-host-revives-credential.md) | 2027-01-09 | fixed |
 | [The documented replacement of a credential failed running VMs](bugs/replacement-credential-lacks-grants.md) | 2027-01-09 | fixed |
+| [Replacing a credential silently skipped a deleted image](bugs/replacement-credential-skips-deleted-images.md) | 2027-01-09 | fixed |
 | [A restored grant did not help a VM that once had two nodes](bugs/restored-grant-stays-refused.md) | 2027-01-09 | fixed |
 | [A revocation waited for a dead watch](bugs/revocation-misses-dead-watch.md) | 2027-01-09 | fixed |
 | [A revoked grant stayed effective on a node without etcd](bugs/revocation-without-etcd.md) | 2027-01-09 | fixed |

@@ -15,6 +15,6 @@ A clone then still failed, because a collection cycle had begun during the fold 
 
 **Rejected.** A smaller window of puts: it is at its minimum already, and does not help a slow device.
 
-**Test.** `FoldCompletesAlthoughItsPutsTakeOverFiveSeconds`. It delays the puts by slow devices, not by a link. `CloneIsRetriedIfACollectionCycleBeginsDuringItsFold` shows the retry, and `SlowStoreTest` the fallback nodes.
+**Test.** `FoldCompletesAlthoughItsPutsTakeOverFiveSeconds`. It delays the puts by slow devices, not by a link. `CloneIsRetriedIfACollectionCycleBeginsDuringItsFold` shows the retry, and `SlowStoreTest` the fallback nodes. With 12 seeds, the fold of the first test ended within 3 minutes in 10, and after 5 to 10 minutes in 2. The cause of that difference is unknown.
 
 **Cost.** If so many devices stall that fewer than three nodes accept a put, it fails after 15 s instead of 10 s, and later ones after up to two minutes; computed, not measured. While most nodes are slow, a put waits for a dead one for up to 30 s, or until its connection fails.
