@@ -274,7 +274,8 @@ Task<> deliver_revocations(meta::NodeContext context) {
   std::map<meta::Revision, MonotonicTime> removal_times;
   for (;; co_await sleep_for(4 * retry_delay)) {
     while (latest_records.empty()) co_await watcher.wait_for_change();
-    const std::vector<VersionedRevocation> records = latest_records;
+    // The watcher replaces latest_records during the requests.
+    const std::vector<VersionedRevocation> records(latest_records.begin(), latest_records.end());
     co_await sender.send_records(records);
     const MonotonicTime now = context.runtime.get_monotonic_time();
     removal_times.erase(removal_times.begin(), removal_times.lower_bound(records.front().revision));

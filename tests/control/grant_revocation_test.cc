@@ -251,7 +251,7 @@ TEST(GrantRevocationTest, CoversAHandshakeThatHasReadTheGrant) {
         cluster.start_task(
             1, store_result(cache.read_grant(store, {"client", first_disk}), is_granted, is_done));
         cluster.run_for(100ms);
-        const Status status = cluster.revoke_first_disk();
+        Status status = cluster.revoke_first_disk();
         EXPECT_FALSE(is_granted);
         cluster.run_for(2s);
         if (is_granted->value() || cache.contains({"client", first_disk}))

@@ -33,7 +33,8 @@ void read_until_dropped_lines_are_reported() {
   while (text.find("event=log_lines_dropped line_count=") == std::string::npos) {
     std::string chunk(65536, ' ');
     chunk.resize(::read(descriptor, chunk.data(), chunk.size()));
-    text = text.substr(text.size() - std::min<size_t>(text.size(), 100)) + chunk;
+    text.erase(0, text.size() - std::min<size_t>(text.size(), 100));
+    text += chunk;
   }
   std::_Exit(0);
 }

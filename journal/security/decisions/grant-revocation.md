@@ -35,6 +35,20 @@ If etcd does not answer the commit for 2 s, the record is sent anyway, since etc
 
 A record that a command awaits stays for 10 minutes after its delivery. Otherwise a script that repeats a failed command until it succeeds would race the controller, and get "no grant" for ever.
 
+## Measured
+
+One run each, with 200 gateways, 1,000 disks and five nodes on four cores of a busy machine. At this size the earlier release acknowledges no late write either; the run with 2,000 gateways was not repeated.
+
+| | de1f7e8 | now |
+|---|---|---|
+| `client revoke`, three times | 1.09 to 1.18 s | 0.16 to 0.19 s |
+| etcd requests per second without gateways | 19 | 15 |
+| with idle gateways | 61 | 19 |
+| and one grant per second | 245 | 26 |
+| etcd's cores with one grant per second | 0.70 | 0.20 |
+
+In a cluster of two new and three old nodes, eight revocations each closed the connections on both kinds of node.
+
 ## Costs
 
 - A revocation is one request per server, whatever the number of clients. A grant costs the servers nothing, and neither does an idle cluster, apart from one watch per node.
