@@ -20,7 +20,7 @@ std::string escape_uri_component(std::string_view text) {
 }  // namespace
 
 std::optional<node::Path> get_local_gateway_path(const node::ClusterConfig& config) {
-  const node::Path path = config.directory / "gateway.sock";
+  node::Path path = config.directory / "gateway.sock";
   if (!config.is_local() || path.string().size() >= sizeof(sockaddr_un::sun_path))
     return std::nullopt;
   return path;
