@@ -122,7 +122,7 @@ void print_chart(const Timeline& timeline, const std::vector<MemberBurst>& burst
       const bool is_burst = overlaps_burst(bucket, bursts);
       row += fmt::format("  {:>12}  {:>11.0f}%  ", format_size(rate) + "/s",
                          100 * compute_compressibility(bucket));
-      for (int width = 0; width < std::ceil(max_bar_width * rate / peak_rate); ++width)
+      for (int width = 0; width < std::ceil(max_bar_width * (rate / peak_rate)); ++width)
         row += is_burst ? "█" : "░";
       if (is_burst) row += " !";
     }

@@ -55,11 +55,12 @@ class CutPass {
     VARVE_CO_RETURN_IF_ERROR(response.status());
     std::vector<size_t> remaining;
     for (const size_t index : indexes) {
-      const auto reading = response->cut_readings().find(disks_[index].id());
-      if (reading == response->cut_readings().end()) {
+      const auto found = std::ranges::equal_range(response->cut_readings(), disks_[index].id(), {},
+                                                  &CutReading::disk_id);
+      if (found.empty()) {
         remaining.push_back(index);
       } else {
-        readings_[index] = reading->second;
+        readings_[index] = found.front();
       }
     }
     co_return remaining;

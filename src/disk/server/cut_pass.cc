@@ -86,8 +86,9 @@ Task<Status> read_owned_disk(ServerContext& context, OwnedDisk& disk,
   while (!disk.is_closed() && disk.unfolded.get_visible_sequence() < sequence)
     co_await disk.changed.wait();
   if (disk.is_closed()) co_return Status();
-  (*response.mutable_cut_readings())[get_value(disk.get_id())] =
+  CutReading& reading = *response.add_cut_readings() =
       make_reading(sequence, find_last_unordered_timestamp(disk), disk.floor_leads, request);
+  reading.set_disk_id(get_value(disk.get_id()));
   co_return Status();
 }
 
@@ -114,6 +115,7 @@ Task<Result<OwnerResponse>> read_owned_disks(std::shared_ptr<OwnedStream> stream
       co_await for_each_concurrently(disks.size(), max_concurrent_disk_count, [&](size_t index) {
         return read_owned_disk(stream->get_state().context, *disks[index], request, response);
       }));
+  std::ranges::sort(*response.mutable_cut_readings(), {}, &CutReading::disk_id);
   co_return response;
 }
 
