@@ -24,6 +24,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [What a write costs after its acknowledgement](measurements/fold-cost.md) | 2027-01-09 | recorded |
+| [`restore-many` of 2,000 disks](measurements/restore-many.md) | 2027-01-10 | recorded |
 
 ## Bugs
 

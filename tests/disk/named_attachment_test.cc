@@ -143,6 +143,25 @@ TEST_P(NamedAttachmentTest, RestoreOfAListReplacesItToo) {
   }
 }
 
+TEST_P(NamedAttachmentTest, RestoreOfAListGivesAMigrationsSourceNoSuccessor) {
+  NbdDiskCluster cluster(false);
+  ASSERT_OK(attach_disk(cluster, "source"));
+  const AttachmentName name = attach_disk(cluster, "destination", AttachMode::migration).value();
+  const Client client = connect(cluster, name).value();
+  ASSERT_OK(cluster.write(*client, "new"));
+  cluster.run(client->disconnect());
+  OperationRequest request;
+  RestoreMember& member = *request.mutable_restore_list()->add_members();
+  member.set_source_name("a");
+  member.set_sequence(0);
+  ASSERT_EQ(
+      cluster.run_admin(cluster.get_admin().run_operation("id", request)).value().status_code(), 0);
+  const AttachmentReport report = report_attachments(cluster);
+  ASSERT_EQ(report.named_attachments_size(), 2);
+  for (const AttachmentReport::Named& named : report.named_attachments())
+    EXPECT_EQ(named.is_revoked(), named.host() == "source") << named.host();
+}
+
 TEST_P(NamedAttachmentTest, NeedsForceUnderAWriterOfThePlainName) {
   NbdDiskCluster cluster(false);
   const Client client = cluster.connect_stock(GetParam()).value();

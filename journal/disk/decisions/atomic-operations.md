@@ -33,3 +33,6 @@ Other changes still use the audit record alone, and a single restore to a sequen
 
 **A test that proved nothing.** Pausing the executor at each step for 40 s passed without `disk.abort_precedes_release`, because the executor's own timeout aborted the operation when it resumed.
 The rule matters only for a commit that is already on its way to etcd, so its test delays that transaction and kills the executor.
+
+**A bug from combining two mechanisms.** A restore gives each valid named attachment a successor. Adoption is a function of the record alone, but a migration's source is revoked only in the head, so it got a valid name again.
+The intent now carries the head's fence. `RestoreOfAListGivesAMigrationsSourceNoSuccessor` failed before.

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "cli/commands/operation_client.h"
+#include "cli/report/attachment_output.h"
 #include "cli/report/disk_output.h"
 #include "disk/catalog/disk_point.h"
 
@@ -107,8 +108,15 @@ Task<Status> run_group_restore(Session& session, const GroupRestoreArguments& ar
                             co_await run_operation(session, std::move(request)));
   warn_of_unordered_members(result, session.is_json);
   Json value{{"name", arguments.new_name.empty() ? arguments.source.name() : arguments.new_name}};
-  for (const disk::MemberResult& member : result.members())
-    value["disks"].push_back(convert_to_json(member));
+  std::string effects;
+  for (const disk::MemberResult& member : result.members()) {
+    Json disk = convert_to_json(member);
+    if (arguments.new_name.empty())
+      co_await add_revocation_effects(session, member.name(), disk, effects);
+    value["disks"].push_back(std::move(disk));
+  }
+  // The command that undoes the restore stays last.
+  if (!session.is_json && !effects.empty()) print_line(effects.substr(1));
   print_result(session.is_json, value, format_operation_result(result));
   co_return Status();
 }

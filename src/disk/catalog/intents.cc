@@ -27,6 +27,10 @@ void apply_intent(DiskRecord& record, const Intent& intent) {
   record.set_epoch(record.epoch() + 1);
   record.clear_fenced_streams();
   record.mutable_floor_leads()->MergeFrom(intent.disk().floor_leads());
+  // An attachment that a newer one's write has revoked, which only the head records, gets no
+  // successor.
+  record.set_oldest_valid_attachment_id(
+      std::max(record.oldest_valid_attachment_id(), intent.disk().oldest_valid_attachment_id()));
   // A guest that is still running would write its cached state over the restored one.
   if (is_rule_enforced("disk.intent_revokes_attachments")) revoke_attachments(record);
 }

@@ -1,5 +1,7 @@
 #include "disk/catalog/stream_table.h"
 
+#include <algorithm>
+
 #include "base/encoding.h"
 #include "base/safety_rule.h"
 
@@ -25,9 +27,11 @@ Result<StreamTable> StreamTable::decode(ByteSpan bytes) {
                       magic, version);
   }
   StreamTable table;
+  table.rows_.reserve(bytes.size() / (sizeof(DiskId) + sizeof(Row)));
   while (reader.get_remaining_size() > 0) {
     const auto disk_id = reader.read<DiskId>();
-    table.rows_.emplace_hint(table.rows_.end(), disk_id, reader.read<Row>());
+    const auto row = reader.read<Row>();
+    table.set_head(disk_id, row.epoch, row.head_hash);
   }
   if (!reader.is_valid()) {
     return make_error(StatusCode::kDataLoss, "stream table of size={} is truncated", bytes.size());
@@ -47,15 +51,25 @@ Buffer StreamTable::encode() const {
 }
 
 void StreamTable::set_head(DiskId disk_id, DiskEpoch epoch, const Hash& head_hash) {
-  rows_.insert_or_assign(rows_.end(), disk_id, Row{epoch, head_hash});
+  const auto row =
+      rows_.empty() || rows_.back().first < disk_id
+          ? rows_.end()
+          : std::ranges::lower_bound(rows_, disk_id, {}, &std::pair<DiskId, Row>::first);
+  if (row != rows_.end() && row->first == disk_id) {
+    row->second = {epoch, head_hash};
+  } else {
+    rows_.emplace(row, disk_id, Row{epoch, head_hash});
+  }
 }
 
 Result<Hash> StreamTable::resolve_head(const DiskRecord& record) const {
-  const auto row = rows_.find(DiskId{record.id()});
+  const DiskId disk_id{record.id()};
+  const auto row = std::ranges::lower_bound(rows_, disk_id, {}, &std::pair<DiskId, Row>::first);
   // A disk that left this stream and came back has a row from its earlier stay, which lacks the
   // writes that other owners took in between.
-  if (row != rows_.end() && (row->second.epoch == DiskEpoch{record.epoch()} ||
-                             !is_rule_enforced("disk.table_head_needs_current_epoch"))) {
+  if (row != rows_.end() && row->first == disk_id &&
+      (row->second.epoch == DiskEpoch{record.epoch()} ||
+       !is_rule_enforced("disk.table_head_needs_current_epoch"))) {
     return row->second.head_hash;
   }
   return parse_hash(record.head());

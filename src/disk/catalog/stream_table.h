@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <vector>
 
 #include "disk/catalog/disk_record.pb.h"
 #include "store/object_store.h"
@@ -29,7 +29,9 @@ class StreamTable {
     Hash head_hash;
   };
 
-  std::map<DiskId, Row> rows_;
+  // Sorted by disk. A table is decoded for each head that is read from it, so a row costs no
+  // allocation.
+  std::vector<std::pair<DiskId, Row>> rows_;
 };
 
 }  // namespace varve::disk

@@ -125,6 +125,8 @@ class RestoreCommit {
         convert_missing_to_conflict(co_await history->prepare_update(std::move(change), writer)));
     intent.mutable_disk()->set_head(serialize_hash(update.head_hash));
     intent.mutable_disk()->set_size_bytes(update.head.size_bytes);
+    intent.mutable_disk()->set_oldest_valid_attachment_id(
+        get_value(update.head.attachments.fence.attachment_id));
     set_floor_lead(*intent.mutable_disk(), held_disks_[index], now.wall_time);
     co_return co_await writer.flush_if_full();
   }
