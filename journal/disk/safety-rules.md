@@ -24,6 +24,16 @@ The linked entry says what happens without the rule. A row without a rule contin
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](decisions/disk-server.md) |
 | A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](decisions/disk-server.md) |
 | A read needs the lease. | `disk.read_needs_lease` | `disk`: `IsolatedOwnerServesNoStaleRead` | [disk-server](decisions/disk-server.md) |
+| A reply raises its process's floor before the client sees it, also that of a resent write. | `gateway.reply_raises_floor` | `disk`: `ReplyRaisesTheFloor`, `ReplyToAResentWriteRaisesTheFloor` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| An owner stamps no write below the floor that precedes it. | `disk.timestamp_respects_floor` | `disk`: `OwnerStampsNoWriteBelowItsFloor` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| A session's first write waits for a refresh of all disks of its process. | `gateway.first_write_waits_for_refresh` | `disk`: `FirstWriteAfterAMigrationWaitsForARefresh`, `FirstWriteAfterAGatewayRestartWaitsForARefresh` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| | `gateway.refresh_waits_for_recovery` | `nbd`: `RefreshIncludesSessionsThatAreResumedLater` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| | `gateway.refresh_reads_former_disks` | `disk`: `RefreshReadsADiskThatTheGuestHasNotReopenedYet` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| A floor over 1 s ahead needs its checksum, and makes the times before it ambiguous. | `disk.distant_floor_needs_checksum` | `disk`: `ClientCannotInventADistantFloor` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| | `disk.distant_floor_is_recorded` | `disk`: `TimeWithinTheLeadOfAFloorIsRefused` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| A cut reads each disk twice. | `disk.cut_reads_twice` | `disk`: `SecondPassFindsAWriteThatTheFirstMissed` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| A quorum confirms each pass of a cut, and each refresh. | `disk.owner_request_needs_confirmation` | `disk`: `FormerOwnerAnswersNoPass` | [floors-and-cuts](decisions/floors-and-cuts.md) |
+| | `disk.refresh_needs_confirmation` | `disk`: `FormerOwnerAnswersNoRefresh` | [floors-and-cuts](decisions/floors-and-cuts.md) |
 | A newer writer, or an in-place restore, fences older attachments. | `disk.write_fences_older_attachments` | `disk`: `NewerWriterFencesOlderAttachments` | [disk-server](decisions/disk-server.md) |
 | | `disk.restore_fences_attachments` | `disk`: `RestoreFencesAttachmentsAcrossFailover` | [disk-server](decisions/disk-server.md) |
 | The gateway resumes its attachment, and each request is applied once. | `nbd.resume_attachment` | `nbd`: `ResumptionKeepsFencedClientFromOverwriting` | [nbd-and-gateway](../gateway/decisions/nbd-and-gateway.md) |
