@@ -11,7 +11,7 @@
 #include "base/slices.h"
 #include "meta/etcd/etcd_store.h"
 #include "meta/time/synchronized_clock.h"
-#include "meta/transactions.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "store/client/store_client.h"
@@ -57,7 +57,7 @@ Task<Status> run_store_node(NodeId id, meta::EtcdClient& etcd, std::string direc
   VARVE_CO_RETURN_IF_ERROR(services.server.listen(record.store_address()));
   meta::Transaction transaction;
   transaction.put(meta::get_node_key(id), meta::Revision{}, record.SerializeAsString());
-  co_await meta::commit_until_settled(services.meta, std::move(transaction));
+  (co_await meta::commit_transaction(services.meta, {}, std::move(transaction))).value();
   while (true) co_await sleep_for(1h);
 }
 

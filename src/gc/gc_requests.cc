@@ -4,6 +4,7 @@
 #include "gc/cycle_record.h"
 #include "gc/gc_protocol.h"
 #include "meta/prefix_watcher.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 #include "runtime/runtime.h"
 
@@ -23,16 +24,16 @@ Task<Result<meta::Revision>> write_request(meta::MetaStore& meta, RequestKind ki
                                            uint64_t nonce) {
   const std::string value =
       fmt::to_string(nonce != 0 ? nonce : Runtime::get_current().get_random());
-  // The first attempt learns the revision from its failed comparison.
   meta::KeyValue entry;
-  while (entry.value != value) {
-    meta::Transaction transaction;
-    transaction.put(get_request_key(kind), entry.revision, value);
-    const meta::CommitResult result = co_await commit_until_settled(meta, std::move(transaction));
-    if (result.is_applied) co_return result.revision;
-    entry = result.current_values.front();
-  }
-  co_return entry.revision;
+  const auto put_request = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(entry, co_await attempt.read(get_request_key(kind)));
+    if (entry.value != value) attempt.put(entry.key, value);
+    co_return Status();
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::Revision revision,
+      co_await meta::run_transaction(meta, {.waits_for_etcd = true}, put_request));
+  co_return std::max(revision, entry.revision);
 }
 
 // An attempt that fails before its walks end leaves the report of an earlier cycle.

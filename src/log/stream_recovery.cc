@@ -6,6 +6,7 @@
 
 #include "log/log_node_client.h"
 #include "log/stream_sealer.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
 namespace varve::log {
@@ -140,7 +141,7 @@ Task<Result<std::shared_ptr<RecoveredStream>>> RecoveredStream::open_held_batche
     meta::NodeContext context, StreamId id, BatchNumber first_batch, BatchNumber last_batch,
     StreamOptions options) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await meta::read_current_values(context.meta, {get_stream_key(id)}));
+                            co_await context.meta.get_current({get_stream_key(id)}));
   if (!entries.front().exists())
     co_return make_error(StatusCode::kNotFound, "stream_id={} does not exist", id);
   VARVE_CO_ASSIGN_OR_RETURN(StreamRecord record,
@@ -285,8 +286,7 @@ void RecoveredStream::prefer_holder(NodeId node_id) {
 
 Task<Status> delete_stream(meta::NodeContext context, StreamId id) {
   const std::string key = get_stream_key(id);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await meta::read_current_values(context.meta, {key}));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context.meta.get_current({key}));
   VARVE_CO_ASSIGN_OR_RETURN(const auto record,
                             meta::parse_versioned<StreamRecord>(entries.front()));
   if (!record.exists()) co_return Status();
@@ -296,8 +296,7 @@ Task<Status> delete_stream(meta::NodeContext context, StreamId id) {
   // After a failed comparison the record is deleted, or the controller's next pass deletes it.
   meta::Transaction transaction;
   transaction.remove(key, record.revision);
-  co_await meta::commit_until_settled(context.meta, std::move(transaction));
-  co_return Status();
+  co_return (co_await meta::commit_transaction(context.meta, {}, std::move(transaction))).status();
 }
 
 }  // namespace varve::log

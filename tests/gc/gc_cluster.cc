@@ -3,6 +3,7 @@
 #include "gc/gc_service.h"
 #include "history/history_index.h"
 #include "meta/gc_epoch.h"
+#include "meta/transaction_runner.h"
 #include "meta/transactions.h"
 #include "support/status_matchers.h"
 
@@ -106,8 +107,9 @@ Task<Status> GcCluster::publish_head(size_t disk_id, Hash head_hash, store::Obje
   meta::Transaction transaction;
   transaction.put(key, get_etcd().get_store().get(key).revision, serialize_hash(head_hash));
   meta::require_gc_epoch(transaction, writer.get_gc_epoch());
-  const meta::CommitResult result =
-      co_await meta::commit_until_settled(context_.meta, std::move(transaction));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::CommitResult result,
+      co_await meta::commit_transaction(context_.meta, {}, std::move(transaction)));
   co_return result.is_applied ? Status() : absl::AbortedError("a cycle began meanwhile");
 }
 
@@ -142,8 +144,7 @@ Task<Status> GcCluster::delete_disk(size_t disk_id) {
   meta::Transaction transaction;
   transaction.remove(key, get_etcd().get_store().get(key).revision);
   disks.erase(disk_id);
-  co_await meta::commit_until_settled(context_.meta, std::move(transaction));
-  co_return Status();
+  co_return (co_await meta::commit_transaction(context_.meta, {}, std::move(transaction))).status();
 }
 
 Task<Status> GcCluster::fold_disk(size_t disk_id) {

@@ -5,6 +5,7 @@
 #include "gc/gc_requests.h"
 #include "gc/gc_scheduler.h"
 #include "gc/owner_lookup.h"
+#include "meta/transaction_runner.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
 #include "store/controller/store_controller.h"
@@ -201,7 +202,7 @@ TEST_F(GcCoordinatorTest, FindingsOfAnOlderControllerAreConfirmed) {
   record.mutable_last_summary()->mutable_requests()->set_check_revision(INT64_MAX);
   meta::Transaction transaction;
   transaction.put(cycle_key, entry.revision, record.SerializeAsString());
-  ASSERT_TRUE(call(meta::commit_until_settled(meta, transaction)).is_applied);
+  ASSERT_TRUE(call(meta::commit_transaction(meta, {}, transaction)).value().is_applied);
   EXPECT_FALSE(run(result.wait_for_value()).value().damage().disks(0).is_unconfirmed());
 }
 

@@ -6,6 +6,7 @@
 #include "disk/catalog/retry.h"
 #include "disk/catalog/stream_table.h"
 #include "log/stream_recovery.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::disk {
 

@@ -39,8 +39,7 @@ Task<Result<meta::Versioned<Message>>> read_record(meta::MetaStore& meta, std::s
                                                    ReadMode mode) {
   if (mode == ReadMode::hint) co_return co_await meta::get_versioned<Message>(meta, std::move(key));
   std::vector<std::string> keys{std::move(key)};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto values,
-                            co_await meta::read_current_values(meta, std::move(keys)));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(std::move(keys)));
   co_return meta::parse_versioned<Message>(values.front());
 }
 

@@ -6,6 +6,7 @@
 #include "disk/operations/loss_acceptance.h"
 #include "disk/state/attachment_rules.h"
 #include "history/history_queries.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::disk {
 namespace {
@@ -38,10 +39,9 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
   } else {
     remove_disk_record(transaction, disk);
   }
-  claim.add_comparison(transaction);
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                            co_await context.meta.commit(transaction));
-  VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::CommitResult result,
+      co_await meta::commit_transaction(context.meta, {.guard = claim}, std::move(transaction)));
   co_return result.is_applied ? Status() : absl::AbortedError("the disk has changed meanwhile");
 }
 
@@ -93,7 +93,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Chang
     transaction.mutations.push_back({get_deleted_name_key(disk.value), std::nullopt});
     VARVE_CO_ASSIGN_OR_RETURN(
         const meta::CommitResult result,
-        co_await meta::commit_under_claim(context.meta, std::move(transaction), claim));
+        co_await meta::commit_transaction(context.meta, {.guard = claim}, std::move(transaction)));
     if (result.is_applied) break;
     VARVE_CO_ASSIGN_OR_RETURN(disk, meta::parse_versioned<DiskRecord>(result.current_values[0]));
     if (!disk.exists()) co_return make_error(StatusCode::kNotFound, "'{}' has been purged", name);
@@ -116,10 +116,10 @@ Task<Status> purge_disk(ServerContext& context, std::string name, meta::ChangeCl
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk->value));
     meta::Transaction transaction;
     remove_disk_record(transaction, *disk);
-    claim.add_comparison(transaction);
-    const Result<meta::CommitResult> result = co_await context.meta.commit(std::move(transaction));
-    if (result.ok() && result->is_applied) break;
-    if (result.ok()) VARVE_CO_RETURN_IF_ERROR(claim.check_result(*result));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const meta::CommitResult result,
+        co_await meta::commit_transaction(context.meta, {.guard = claim}, std::move(transaction)));
+    if (result.is_applied) break;
     disk = co_await read_record<DiskRecord>(context.meta, get_disk_key(DiskId{disk->value.id()}),
                                             ReadMode::current);
   }

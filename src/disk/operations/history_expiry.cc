@@ -14,6 +14,7 @@
 #include "history/history_queries.h"
 #include "history/stored_merge.h"
 #include "meta/gc_epoch.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {
@@ -133,7 +134,7 @@ Task<Status> maintain_unowned_disk(ServerContext& context, VersionedDisk disk,
     transaction.put(get_disk_key(DiskId{record.id()}), disk.revision, record.SerializeAsString());
     meta::require_gc_epoch(transaction, pass.gc_epoch);
     VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                              co_await context.meta.commit(transaction));
+                              co_await meta::commit_transaction(context.meta, {}, transaction));
     if (!result.is_applied) break;
     disk.revision = result.revision;
   }

@@ -36,7 +36,7 @@ Task<Result<meta::CommitResult>> commit_unless_fenced(StreamState& stream,
   if (revision.ok()) co_return meta::CommitResult{.is_applied = true, .revision = *revision};
   if (!absl::IsAborted(revision.status())) co_return convert_fence_to_conflict(revision.status());
   while (true) {
-    auto values = co_await meta::read_current_values(stream.context.meta, keys);
+    auto values = co_await stream.context.meta.get_current(keys);
     if (values.ok()) co_return meta::CommitResult{.current_values = *std::move(values)};
     co_await sleep_for(100ms);
   }
@@ -189,8 +189,7 @@ Task<> OwnedStream::wait_until_fenced() {
 // A cycle that began before the stream existed does not ask it to mark, so this read is not stale.
 Task<> OwnedStream::fetch_gc_epoch() {
   while (true) {
-    const auto values =
-        co_await meta::read_current_values(state_.context.meta, {meta::gc_epoch_key});
+    const auto values = co_await state_.context.meta.get_current({meta::gc_epoch_key});
     if (values.ok())
       co_return state_.advance_gc_epoch(static_cast<GcEpoch>(values->front().revision));
     co_await sleep_for(1s);
