@@ -14,7 +14,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | One node that knows of a lost change stops all. | `meta.peers_share_progress` | `sim`: `OneNodeWithItsProgressKeepsAllOthersFromStarting` | [rollback-check](decisions/rollback-check.md) |
 | A plain read is only a hint. | `log.confirm_deletion` | `log`: `ConfirmsDeletionWithExactRead` | [log](../log/decisions/log.md) |
 | An administrative change is applied at most once. | `control.claim_change_once` | `control`: `DoesNotApplyARequestThatWaitedInAPausedNode` | [control-plane](../control/decisions/control-plane.md) |
-| No change is applied after its command has returned. | `meta.commit_compares_claim` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [stale-owner-request](../disk/bugs/stale-owner-request.md) |
+| No change is applied after its command has returned. | `meta.commit_compares_guard` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [stale-owner-request](../disk/bugs/stale-owner-request.md) |
 | Each removal of a node is checked against all earlier ones. | `control.departures_are_serial` | `control`: `ConcurrentRemovalsSeeEachOther` | [independent-check-version-2](../testing/measurements/independent-check-version-2.md) |
 | Only a controller that reaches a majority declares nodes lost. | `control.count_unresponsiveness_with_majority` | `control`: `DeclaresNoNodeLostFromAMinority` | [control-plane](../control/decisions/control-plane.md) |
 | The cluster version waits for an older node that registers after its check. | `control.version_waits_for_late_node` | `control`: `WaitsForAnOlderNodeThatRegistersAfterItsCheck` | [cluster-version](decisions/cluster-version.md) |

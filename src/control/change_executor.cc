@@ -62,106 +62,106 @@ Result<admin::ChangeResponse> make_response(const Result<SequenceNumber>& last_s
 }  // namespace
 
 Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change change,
-                                                                 meta::ChangeClaim claim) {
+                                                                 meta::OperationGuard guard) {
   switch (change.change_case()) {
     case admin::Change::kCreateSnapshot:
-      co_return co_await create_snapshot(disks_, change.create_snapshot(), claim);
+      co_return co_await create_snapshot(disks_, change.create_snapshot(), guard);
     case admin::Change::kRestoreInPlace:
       co_return make_response(co_await disks_.call(
           &disk::DiskAdmin::restore_in_place, convert_version(change.restore_in_place().version()),
-          change.restore_in_place().is_forced(), claim));
+          change.restore_in_place().is_forced(), guard));
     case admin::Change::kReplay:
       co_return make_response(
           co_await disks_.call(&disk::DiskAdmin::replay_entries, change.replay().source().name(),
                                convert_range(change.replay().source()),
-                               change.replay().target_name(), change.replay().is_forced(), claim));
+                               change.replay().target_name(), change.replay().is_forced(), guard));
     case admin::Change::kAttach:
     case admin::Change::kDetach:
     case admin::Change::kUnblock:
     case admin::Change::kForgetGateway:
     case admin::Change::kCopyGrants:
       co_return co_await apply_attachment_change(context_, disks_, std::move(change),
-                                                 policy_.uses_grants, claim);
+                                                 policy_.uses_grants, guard);
     case admin::Change::kResize:
       co_return make_response(co_await disks_.call(&disk::DiskAdmin::resize_disk,
                                                    change.resize().name(),
-                                                   change.resize().size_bytes(), claim));
+                                                   change.resize().size_bytes(), guard));
     case admin::Change::kAcceptLoss: {
       admin::AcceptLosses request;
       request.add_stream_ids(change.accept_loss());
-      co_return co_await accept_losses(context_, disks_, request, claim);
+      co_return co_await accept_losses(context_, disks_, request, guard);
     }
     case admin::Change::kAcceptLosses:
-      co_return co_await accept_losses(context_, disks_, change.accept_losses(), claim);
+      co_return co_await accept_losses(context_, disks_, change.accept_losses(), guard);
     case admin::Change::kAcceptDamage:
-      co_return co_await accept_damage(context_, disks_, change.accept_damage(), claim);
+      co_return co_await accept_damage(context_, disks_, change.accept_damage(), guard);
     default:
-      VARVE_CO_RETURN_IF_ERROR(co_await apply_change_without_result(change, claim));
+      VARVE_CO_RETURN_IF_ERROR(co_await apply_change_without_result(change, guard));
       co_return admin::ChangeResponse();
   }
 }
 
 Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& change,
-                                                         const meta::ChangeClaim& claim) {
+                                                         const meta::OperationGuard& guard) {
   switch (change.change_case()) {
     case admin::Change::kCreateDisks:
       co_return co_await apply_to_each_disk(change.create_disks().disks_size(), [&](size_t index) {
-        return create_disk(change.create_disks().disks(index), claim);
+        return create_disk(change.create_disks().disks(index), guard);
       });
     case admin::Change::kRunOperation:
-      co_return co_await run_operation(change.run_operation(), claim);
+      co_return co_await run_operation(change.run_operation(), guard);
     case admin::Change::kCancelOperation:
       co_return get_status(co_await disks_.call(&disk::DiskAdmin::cancel_operation,
-                                                change.cancel_operation(), claim));
+                                                change.cancel_operation(), guard));
     case admin::Change::kDeleteSnapshot:
-      co_return co_await delete_snapshot(context_, change.delete_snapshot(), claim);
+      co_return co_await delete_snapshot(context_, change.delete_snapshot(), guard);
     case admin::Change::kDeleteDisks:
       co_return co_await apply_to_each_disk(change.delete_disks().names_size(), [&](size_t index) {
-        return delete_disk(change.delete_disks().names(index), change.delete_disks(), claim);
+        return delete_disk(change.delete_disks().names(index), change.delete_disks(), guard);
       });
     case admin::Change::kChangeSettings:
-      co_return co_await change_settings(change.change_settings(), claim);
+      co_return co_await change_settings(change.change_settings(), guard);
     case admin::Change::kChangeGroup:
-      co_return co_await apply_group_change(context_, change.change_group(), claim);
+      co_return co_await apply_group_change(context_, change.change_group(), guard);
     case admin::Change::kMove:
       co_return co_await disks_.call(&disk::DiskAdmin::move_disk, change.move().name(),
-                                     NodeId{change.move().node_id()}, claim);
+                                     NodeId{change.move().node_id()}, guard);
     case admin::Change::kUndeleteDisk:
-      co_return co_await undelete_disk(change.undelete_disk(), /*is_image=*/false, claim);
+      co_return co_await undelete_disk(change.undelete_disk(), /*is_image=*/false, guard);
     case admin::Change::kUndeleteImage:
-      co_return co_await undelete_disk(change.undelete_image(), /*is_image=*/true, claim);
+      co_return co_await undelete_disk(change.undelete_image(), /*is_image=*/true, guard);
     case admin::Change::kPurgeDisk:
-      co_return co_await purge_disk(change.purge_disk(), /*is_image=*/false, claim);
+      co_return co_await purge_disk(change.purge_disk(), /*is_image=*/false, guard);
     case admin::Change::kPurgeImage:
-      co_return co_await purge_disk(change.purge_image(), /*is_image=*/true, claim);
+      co_return co_await purge_disk(change.purge_image(), /*is_image=*/true, guard);
     case admin::Change::kDiscardDisk:
       VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(change.discard_disk()));
-      co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk(), claim);
+      co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk(), guard);
     case admin::Change::kDrainNode:
       VARVE_CO_RETURN_IF_ERROR(
           co_await context_.membership.check_upgrade_is_complete("draining a node"));
-      co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true, claim);
+      co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true, guard);
     case admin::Change::kCancelDrain:
-      co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false, claim);
+      co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false, guard);
     case admin::Change::kRemoveNode:
       co_return co_await remove_node_safely(NodeId{change.remove_node()},
-                                            change.is_removal_forced(), claim);
+                                            change.is_removal_forced(), guard);
     case admin::Change::kCancel:
       co_return absl::CancelledError("the change was cancelled before it began");
     case admin::Change::kGrant:
-      co_return co_await add_grant(context_.meta, change.grant(), claim);
+      co_return co_await add_grant(context_.meta, change.grant(), guard);
     case admin::Change::kRevoke:
       co_return co_await revoke_grants(context_, change.revoke().client_name(),
-                                       {change.revoke().disk_name()}, claim);
+                                       {change.revoke().disk_name()}, guard);
     case admin::Change::kGrantMany: {
       VARVE_CO_ASSIGN_OR_RETURN(auto names, get_disk_names(change.grant_many()));
       co_return co_await add_grants(context_.meta, change.grant_many().client_name(),
-                                    std::move(names), claim);
+                                    std::move(names), guard);
     }
     case admin::Change::kRevokeMany: {
       VARVE_CO_ASSIGN_OR_RETURN(auto names, get_disk_names(change.revoke_many()));
       co_return co_await revoke_grants(context_, change.revoke_many().client_name(),
-                                       std::move(names), claim);
+                                       std::move(names), guard);
     }
     default:
       co_return absl::UnimplementedError(
@@ -170,18 +170,19 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
 }
 
 Task<Status> ChangeExecutor::run_operation(admin::RunOperation request,
-                                           const meta::ChangeClaim& claim) {
+                                           const meta::OperationGuard& guard) {
   disk::DiskSettings settings;
   settings.set_retention_ns(policy_.default_retention.count());
   *request.mutable_request()->mutable_new_disk_settings() = settings;
   VARVE_CO_ASSIGN_OR_RETURN(
       const disk::OperationRecord record,
       co_await disks_.call(&disk::DiskAdmin::run_operation, request.operation_id(),
-                           std::move(*request.mutable_request()), claim));
+                           std::move(*request.mutable_request()), guard));
   co_return disk::get_abort_status(record);
 }
 
-Task<Status> ChangeExecutor::create_disk(admin::NewDisk request, const meta::ChangeClaim& claim) {
+Task<Status> ChangeExecutor::create_disk(admin::NewDisk request,
+                                         const meta::OperationGuard& guard) {
   disk::NewDisk disk{.name = request.name(),
                      .is_image = request.is_image(),
                      .is_temporary = request.is_temporary(),
@@ -193,26 +194,26 @@ Task<Status> ChangeExecutor::create_disk(admin::NewDisk request, const meta::Cha
   }
   disk.settings.set_retention_ns(retention.count());
   disk.settings.set_is_shared(request.is_shared());
-  co_return get_status(co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), claim));
+  co_return get_status(co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), guard));
 }
 
 Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request,
-                                         const meta::ChangeClaim& claim) {
+                                         const meta::OperationGuard& guard) {
   VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_live_disk(context_.meta, name),
                                              request.is_image(), "delete"));
   co_return co_await disks_.call(&disk::DiskAdmin::delete_disk, std::move(name),
-                                 request.is_forced(), claim);
+                                 request.is_forced(), guard);
 }
 
 Task<Status> ChangeExecutor::undelete_disk(std::string name, bool is_image,
-                                           const meta::ChangeClaim& claim) {
+                                           const meta::OperationGuard& guard) {
   VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_deleted_disk(context_.meta, name),
                                              is_image, "undelete"));
-  co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, std::move(name), claim);
+  co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, std::move(name), guard);
 }
 
 Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
-                                             const meta::ChangeClaim& claim) {
+                                             const meta::OperationGuard& guard) {
   disk::SettingsChange settings;
   if (request.has_retention_ns()) {
     VARVE_CO_ASSIGN_OR_RETURN(settings.retention, convert_retention(request.retention_ns()));
@@ -222,7 +223,7 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
     settings.max_bytes_per_second = request.max_bytes_per_second();
   }
   co_return co_await disks_.call(&disk::DiskAdmin::change_settings, request.name(), settings,
-                                 claim);
+                                 guard);
 }
 
 Status ChangeExecutor::check_purge_is_allowed(std::string_view name) const {
@@ -232,25 +233,25 @@ Status ChangeExecutor::check_purge_is_allowed(std::string_view name) const {
 }
 
 Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
-                                        const meta::ChangeClaim& claim) {
+                                        const meta::OperationGuard& guard) {
   VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(name));
   const Result<disk::VersionedDisk> deleted = co_await disk::find_deleted_disk(context_.meta, name);
   // DiskAdmin explains why nothing of that name is deleted.
   if (!absl::IsNotFound(deleted.status())) {
     VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(deleted, is_image, "purge"));
   }
-  co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name), claim);
+  co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name), guard);
 }
 
 Task<Status> ChangeExecutor::remove_node_safely(NodeId id, bool is_forced,
-                                                const meta::ChangeClaim& claim) {
+                                                const meta::OperationGuard& guard) {
   // A dead node can block the upgrade, so its removal must not wait for that.
   if (!context_.membership.is_upgrade_complete() && co_await ping_node(context_, id, 1s)) {
     VARVE_CO_RETURN_IF_ERROR(
         co_await context_.membership.check_upgrade_is_complete("removing a running node"));
   }
   co_return co_await remove_node(
-      context_, id, [=, this] { return check_removal(status_collector_, id, is_forced); }, claim);
+      context_, id, [=, this] { return check_removal(status_collector_, id, is_forced); }, guard);
 }
 
 }  // namespace varve::control

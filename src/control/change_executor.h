@@ -19,20 +19,21 @@ class ChangeExecutor {
                  ChangePolicy policy)
       : context_(context), disks_(disks), status_collector_(status_collector), policy_(policy) {}
 
-  Task<Result<admin::ChangeResponse>> apply_change(admin::Change change, meta::ChangeClaim claim);
+  Task<Result<admin::ChangeResponse>> apply_change(admin::Change change,
+                                                   meta::OperationGuard guard);
 
  private:
   Task<Status> apply_change_without_result(const admin::Change& change,
-                                           const meta::ChangeClaim& claim);
-  Task<Status> create_disk(admin::NewDisk request, const meta::ChangeClaim& claim);
-  Task<Status> run_operation(admin::RunOperation request, const meta::ChangeClaim& claim);
+                                           const meta::OperationGuard& guard);
+  Task<Status> create_disk(admin::NewDisk request, const meta::OperationGuard& guard);
+  Task<Status> run_operation(admin::RunOperation request, const meta::OperationGuard& guard);
   Task<Status> delete_disk(std::string name, const admin::Delete& request,
-                           const meta::ChangeClaim& claim);
-  Task<Status> undelete_disk(std::string name, bool is_image, const meta::ChangeClaim& claim);
-  Task<Status> change_settings(admin::ChangeSettings request, const meta::ChangeClaim& claim);
-  Task<Status> purge_disk(std::string name, bool is_image, const meta::ChangeClaim& claim);
+                           const meta::OperationGuard& guard);
+  Task<Status> undelete_disk(std::string name, bool is_image, const meta::OperationGuard& guard);
+  Task<Status> change_settings(admin::ChangeSettings request, const meta::OperationGuard& guard);
+  Task<Status> purge_disk(std::string name, bool is_image, const meta::OperationGuard& guard);
   Status check_purge_is_allowed(std::string_view name) const;
-  Task<Status> remove_node_safely(NodeId id, bool is_forced, const meta::ChangeClaim& claim);
+  Task<Status> remove_node_safely(NodeId id, bool is_forced, const meta::OperationGuard& guard);
 
   meta::NodeContext context_;
   DiskAdminProxy disks_;

@@ -4,8 +4,8 @@
 #include <set>
 
 #include "control/admin.pb.h"
-#include "meta/change_claim.h"
 #include "meta/cluster/node_context.h"
+#include "meta/operation_guard.h"
 #include "meta/transactions.h"
 
 namespace varve::control {
@@ -32,11 +32,11 @@ int64_t get_audit_time_ns(const admin::AuditRecord& record);
 // Records each administrative change in etcd, before and after it is applied. The records are the
 // audit log, and they let a client retry on any node.
 // Invariant: apply runs at most once per ChangeId in the whole cluster, and nothing that it
-// commits under its claim is applied after apply_once has returned, except with kUnavailable.
+// commits under its guard is applied after apply_once has returned, except with kUnavailable.
 // Thread: the control loop.
 class ChangeJournal {
  public:
-  using ApplyFunction = std::function<Task<Result<admin::ChangeResponse>>(meta::ChangeClaim)>;
+  using ApplyFunction = std::function<Task<Result<admin::ChangeResponse>>(meta::OperationGuard)>;
 
   ChangeJournal(meta::NodeContext context, ChangeJournalOptions options)
       : context_(context), options_(options) {}

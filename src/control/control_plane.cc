@@ -103,8 +103,8 @@ Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
   *record.mutable_id() = message.id();
   record.set_description(describe_change(message.change()));
   record.set_peer_name(request.peer.name.empty() ? "anonymous" : request.peer.name);
-  const auto apply = [&](meta::ChangeClaim claim) {
-    return executor_.apply_change(message.change(), std::move(claim));
+  const auto apply = [&](meta::OperationGuard guard) {
+    return executor_.apply_change(message.change(), std::move(guard));
   };
   auto step = message.is_preparation()
                   ? journal_.prepare_change(std::move(record))

@@ -141,7 +141,7 @@ Task<Status> Controller::move_disks_off_draining_nodes() {
         return services_.disks.call(
             &disk::DiskAdmin::move_disk,
             disk::format_qualified_name(disks[index].name(), disks[index].id()),
-            target_ids[disks[index].id() % target_ids.size()], meta::ChangeClaim());
+            target_ids[disks[index].id() % target_ids.size()], meta::OperationGuard());
       });
 }
 

@@ -25,7 +25,7 @@ Status make_unknown_node_error(NodeId id) {
 
 // While mutate runs, context.membership has every earlier drain and removal. Otherwise concurrent
 // removals each pass their checks, and together remove every copy of some data.
-Task<Status> update_node_serially(meta::NodeContext context, NodeId id, meta::ChangeClaim claim,
+Task<Status> update_node_serially(meta::NodeContext context, NodeId id, meta::OperationGuard guard,
                                   std::function<Task<Status>(meta::NodeRecord&)> mutate) {
   const std::vector<std::string> keys{meta::get_node_key(id), last_departure_key};
   const auto update_node = [&](meta::Attempt& attempt) -> Task<Status> {
@@ -40,7 +40,7 @@ Task<Status> update_node_serially(meta::NodeContext context, NodeId id, meta::Ch
     if (is_rule_enforced("control.departures_are_serial")) attempt.put(keys[1], keys[0]);
     co_return Status();
   };
-  co_return (co_await meta::run_transaction(context.meta, {.guard = claim}, update_node)).status();
+  co_return (co_await meta::run_transaction(context.meta, {.guard = guard}, update_node)).status();
 }
 
 Status check_remaining_nodes(const meta::Membership& membership,
@@ -123,9 +123,9 @@ Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState st
 }
 
 Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining,
-                               meta::ChangeClaim claim) {
+                               meta::OperationGuard guard) {
   co_return co_await update_node_serially(
-      context, id, claim, [&](meta::NodeRecord& node) -> Task<Status> {
+      context, id, guard, [&](meta::NodeRecord& node) -> Task<Status> {
         if (node.is_removed()) co_return make_removed_node_error(id);
         node.set_is_draining(is_draining);
         co_return is_draining
@@ -135,9 +135,10 @@ Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_dra
 }
 
 Task<Status> remove_node(meta::NodeContext context, NodeId id,
-                         std::function<Task<Status>()> check_redundancy, meta::ChangeClaim claim) {
+                         std::function<Task<Status>()> check_redundancy,
+                         meta::OperationGuard guard) {
   co_return co_await update_node_serially(
-      context, id, claim, [&](meta::NodeRecord& node) -> Task<Status> {
+      context, id, guard, [&](meta::NodeRecord& node) -> Task<Status> {
         if (check_redundancy) VARVE_CO_RETURN_IF_ERROR(co_await check_redundancy());
         // Removing a node that is down leaves no fewer running ones.
         const bool counts_lost_nodes = node.state() != meta::NODE_STATE_UP;

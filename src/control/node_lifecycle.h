@@ -2,8 +2,8 @@
 
 #include <functional>
 
-#include "meta/change_claim.h"
 #include "meta/cluster/node_context.h"
+#include "meta/operation_guard.h"
 
 // The changes to a node's record. Each is a compare-and-swap, so any node may make them.
 namespace varve::control {
@@ -17,10 +17,10 @@ Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState st
 // These two refuse to leave fewer than three log or store nodes, or no server, in service. They
 // are serialized, and check_redundancy, if set, sees the earlier ones in context.membership.
 Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining,
-                               meta::ChangeClaim claim = {});
+                               meta::OperationGuard guard = {});
 Task<Status> remove_node(meta::NodeContext context, NodeId id,
                          std::function<Task<Status>()> check_redundancy = {},
-                         meta::ChangeClaim claim = {});
+                         meta::OperationGuard guard = {});
 
 Status make_removed_node_error(NodeId id);
 

@@ -10,7 +10,7 @@ namespace {
 Status check_revision(const OperationGuard& guard, const std::vector<KeyValue>& current_values) {
   const auto record = std::ranges::find(current_values, guard.key, &KeyValue::key);
   if (record == current_values.end() || record->revision == guard.revision ||
-      !is_rule_enforced("meta.commit_compares_claim")) {
+      !is_rule_enforced("meta.commit_compares_guard")) {
     return {};
   }
   return make_error(StatusCode::kCancelled, "the change with key={} has already ended", guard.key);
@@ -19,7 +19,7 @@ Status check_revision(const OperationGuard& guard, const std::vector<KeyValue>& 
 }  // namespace
 
 void OperationGuard::add_comparison(Transaction& transaction) const {
-  if (!key.empty() && is_rule_enforced("meta.commit_compares_claim"))
+  if (!key.empty() && is_rule_enforced("meta.commit_compares_guard"))
     transaction.require_revision(key, revision);
 }
 

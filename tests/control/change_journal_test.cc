@@ -77,7 +77,8 @@ class JournalCluster : public SimulatedCluster {
           if (request.is_preparation() && supports_preparation)
             return journal.prepare_change(record);
           return journal.apply_once(
-              record, [this, &node](const meta::ChangeClaim&) { return increment_counter(node); },
+              record,
+              [this, &node](const meta::OperationGuard&) { return increment_counter(node); },
               meta::Revision{request.prepared_revision()});
         });
     server.register_message_handler<admin::ChangeId>(
@@ -183,7 +184,7 @@ TEST(ChangeJournalTest, CallerCannotChooseTheAuditTime) {
   const auto get_now_ns = [&] {
     return get_time_ns(node.get_context().get_cluster_time().wall_time);
   };
-  const auto apply = [](const meta::ChangeClaim&) -> Task<Result<admin::ChangeResponse>> {
+  const auto apply = [](const meta::OperationGuard&) -> Task<Result<admin::ChangeResponse>> {
     co_return admin::ChangeResponse();
   };
   const int64_t start_time_ns = get_now_ns();

@@ -170,7 +170,7 @@ INSTANTIATE_TEST_SUITE_P(EachChange, DelayedChangeTest, testing::ValuesIn(change
                          [](const auto& info) { return info.param.name; });
 
 TEST(StaleChangeTest, ResentGrantDoesNotReturnAfterItsRevocation) {
-  expect_rule_is_necessary("meta.commit_compares_claim", "applied late", [] {
+  expect_rule_is_necessary("meta.commit_compares_guard", "applied late", [] {
     return run_with_fault({"Grant", grant_change, revoke_change}, [](ChangeCluster& cluster) {
       cluster.set_fault(is_effect, [](Host&) { return CommitFault::hold; });
     });
@@ -184,7 +184,7 @@ TEST(StaleChangeTest, PausedOwnerDoesNotRepeatADeletion) {
     return !is_claim(transaction) && !transaction.comparisons.empty() &&
            transaction.comparisons.front().key.starts_with("audit/");
   };
-  expect_rule_is_necessary("meta.commit_compares_claim", "applied late", [&] {
+  expect_rule_is_necessary("meta.commit_compares_guard", "applied late", [&] {
     const ChangeCase change{"Delete", delete_change, "undelete_disk: 'a'"};
     Duration arrival_time{};
     VARVE_RETURN_IF_ERROR(run_with_fault(change, [&](ChangeCluster& cluster) {

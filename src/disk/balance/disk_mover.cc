@@ -20,8 +20,8 @@ constexpr Duration max_move_wait = 3s;
 constexpr Duration load_timeout = 2s;
 
 OwnerRequest make_release_request(DiskMove move, OwnerRequest::Release::Condition condition,
-                                  const meta::ChangeClaim& claim = {}) {
-  OwnerRequest request = make_owner_request(move.disk_id, claim);
+                                  const meta::OperationGuard& guard = {}) {
+  OwnerRequest request = make_owner_request(move.disk_id, guard);
   request.mutable_release()->set_next_node_id(get_value(move.destination));
   request.mutable_release()->set_condition(condition);
   return request;
@@ -54,7 +54,7 @@ std::map<DiskId, NodeId> map_disks_to_owners(const std::map<NodeId, LoadResponse
 }  // namespace
 
 Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destination,
-                               meta::ChangeClaim claim) {
+                               meta::OperationGuard guard) {
   ServerContext& context = server.get_context();
   co_return co_await retry_with_backoff(
       context.options.operation_timeout, [&](bool) -> Task<Status> {
@@ -62,7 +62,7 @@ Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destin
                                                             context.options.operation_timeout);
         if (absl::IsAborted(status)) {
           VARVE_CO_RETURN_IF_ERROR(get_status(co_await server.call_owner(
-              make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS, claim))));
+              make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS, guard))));
         }
         co_return status;
       });

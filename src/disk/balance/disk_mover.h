@@ -7,7 +7,7 @@ namespace varve::disk {
 
 // Has the owner release the disk, and destination acquire it.
 Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destination,
-                               meta::ChangeClaim claim);
+                               meta::OperationGuard guard);
 
 // Whenever the cluster finds this node slow, moves the disks of server whose clients all use a
 // gateway to the node's successors. Never returns.

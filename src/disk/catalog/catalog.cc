@@ -182,7 +182,7 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
 }
 
 Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now,
-                                 meta::ChangeClaim claim) {
+                                 meta::OperationGuard guard) {
   meta::Transaction transaction;
   if (!disk.value.is_deleted()) {
     VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(meta, disk.value, now));
@@ -190,7 +190,7 @@ Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta
   remove_disk_record(transaction, disk);
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,
-      co_await meta::commit_transaction(meta, {.guard = claim}, std::move(transaction)));
+      co_await meta::commit_transaction(meta, {.guard = guard}, std::move(transaction)));
   co_return result.is_applied;
 }
 

@@ -2,8 +2,8 @@
 
 #include "disk/catalog/disk_record.pb.h"
 #include "log/stream_record.pb.h"
-#include "meta/change_claim.h"
 #include "meta/cluster_clock.h"
+#include "meta/operation_guard.h"
 #include "meta/transactions.h"
 #include "store/object_store.h"
 
@@ -83,7 +83,7 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
 
 // Removes the record of disk, and its name if it has one. Returns false if the record has changed.
 Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now,
-                                 meta::ChangeClaim claim = {});
+                                 meta::OperationGuard guard = {});
 
 struct PublishedHead {
   VersionedDisk record;

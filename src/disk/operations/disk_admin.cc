@@ -46,7 +46,7 @@ Task<Result<DiskDescription>> DiskAdmin::try_describe_disk(DiskRecord record) {
 }
 
 Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bool is_forced,
-                                                         meta::ChangeClaim claim) {
+                                                         meta::OperationGuard guard) {
   // The owner restores only from the disk's own history, from which that state may have expired.
   if (std::holds_alternative<SnapshotPoint>(version.point))
     co_return absl::InvalidArgumentError("a restore of a snapshot in place needs an operation");
@@ -54,7 +54,7 @@ Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bo
                             co_await find_writable_disk(context_.meta, version.name));
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion resolved,
                             co_await server_.resolve_version(record, version.point));
-  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
+  OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
   request.mutable_restore()->set_sequence(get_value(resolved.sequence));
   request.mutable_restore()->set_is_forced(is_forced);
   VARVE_CO_ASSIGN_OR_RETURN(const OwnerResponse response, co_await server_.call_owner(request));
@@ -62,21 +62,21 @@ Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bo
 }
 
 Task<Result<SequenceNumber>> DiskAdmin::resize_disk(std::string name, uint64_t size_bytes,
-                                                    meta::ChangeClaim claim) {
+                                                    meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(check_disk_size(size_bytes));
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
-  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
+  OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
   request.mutable_resize()->set_size_bytes(size_bytes);
   VARVE_CO_ASSIGN_OR_RETURN(const OwnerResponse response, co_await server_.call_owner(request));
   co_return SequenceNumber{response.last_sequence()};
 }
 
 Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change,
-                                        meta::ChangeClaim claim) {
+                                        meta::OperationGuard guard) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
-  OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
+  OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
   OwnerRequest::ChangeSettings& settings = *request.mutable_change_settings();
   if (change.retention) settings.set_retention_ns(change.retention->count());
   if (change.max_iops) settings.set_max_iops(*change.max_iops);
@@ -84,7 +84,7 @@ Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change,
   co_return (co_await server_.call_owner(request)).status();
 }
 
-Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id, meta::ChangeClaim claim) {
+Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id, meta::OperationGuard guard) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
   const auto send_probe = [&] {
@@ -98,10 +98,10 @@ Task<Status> DiskAdmin::move_disk(std::string name, NodeId node_id, meta::Change
     co_return make_error(StatusCode::kFailedPrecondition, "cannot move '{}' to node {}: {}", name,
                          node_id, probe.status());
   }
-  co_return co_await move_disk_to_node(server_, DiskId{record.id()}, node_id, claim);
+  co_return co_await move_disk_to_node(server_, DiskId{record.id()}, node_id, guard);
 }
 
-Task<Status> DiskAdmin::discard_disk(std::string name, meta::ChangeClaim claim) {
+Task<Status> DiskAdmin::discard_disk(std::string name, meta::OperationGuard guard) {
   VARVE_CO_ASSIGN_OR_RETURN(const DiskName parsed, parse_disk_name(name));
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context_.meta));
   std::vector<std::string> qualified_names;
@@ -118,7 +118,7 @@ Task<Status> DiskAdmin::discard_disk(std::string name, meta::ChangeClaim claim) 
                          "'{}' may be any of {}; pass the one that `varve cluster scrub` names",
                          name, fmt::join(qualified_names, ", "));
   }
-  co_return co_await discard_disk_record(context_, disk_id, claim);
+  co_return co_await discard_disk_record(context_, disk_id, guard);
 }
 
 Task<Status> DiskAdmin::recover_orphans() { return orphan_recovery_.run_pass(); }

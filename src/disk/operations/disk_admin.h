@@ -42,14 +42,14 @@ struct SettingsChange {
 // Administrative operations on any disk of the cluster, from any node. Each reaches the owner if it
 // needs to, taking the disk over if the owner has failed. Where a live disk has no such name, the
 // operations that only read history accept the most recently deleted disk of that name.
-// A change returns kCancelled, and commits nothing more, once its claim has ended.
+// A change returns kCancelled, and commits nothing more, once its guard has ended.
 // Thread: the event loop of server.
 class DiskAdmin {
  public:
   explicit DiskAdmin(DiskServer& server);
 
-  Task<Result<DiskRecord>> create_disk(NewDisk disk, meta::ChangeClaim claim = {}) {
-    return creator_.create_disk(std::move(disk), std::move(claim));
+  Task<Result<DiskRecord>> create_disk(NewDisk disk, meta::OperationGuard guard = {}) {
+    return creator_.create_disk(std::move(disk), std::move(guard));
   }
   Task<Result<DiskDescription>> describe_disk(std::string name);
   Task<Result<ResolvedRange>> resolve_range(std::string name, EntryRange range) {
@@ -63,27 +63,28 @@ class DiskAdmin {
 
   // Each returns the disk's last sequence afterwards.
   Task<Result<SequenceNumber>> restore_in_place(DiskVersion version, bool is_forced,
-                                                meta::ChangeClaim claim = {});
+                                                meta::OperationGuard guard = {});
   Task<Result<SequenceNumber>> replay_entries(std::string source_name, EntryRange range,
                                               std::string target_name, bool is_forced = false,
-                                              meta::ChangeClaim claim = {}) {
+                                              meta::OperationGuard guard = {}) {
     return replay_entry_range(server_, std::move(source_name), range, std::move(target_name),
-                              is_forced, std::move(claim));
+                              is_forced, std::move(guard));
   }
   Task<Result<SequenceNumber>> resize_disk(std::string name, uint64_t size_bytes,
-                                           meta::ChangeClaim claim = {});
+                                           meta::OperationGuard guard = {});
 
   Task<Status> change_settings(std::string name, SettingsChange change,
-                               meta::ChangeClaim claim = {});
-  Task<Status> move_disk(std::string name, NodeId node_id, meta::ChangeClaim claim = {});
-  Task<Status> delete_disk(std::string name, bool is_forced = false, meta::ChangeClaim claim = {}) {
-    return disk::delete_disk(server_, std::move(name), is_forced, std::move(claim));
+                               meta::OperationGuard guard = {});
+  Task<Status> move_disk(std::string name, NodeId node_id, meta::OperationGuard guard = {});
+  Task<Status> delete_disk(std::string name, bool is_forced = false,
+                           meta::OperationGuard guard = {}) {
+    return disk::delete_disk(server_, std::move(name), is_forced, std::move(guard));
   }
-  Task<Status> undelete_disk(std::string name, meta::ChangeClaim claim = {}) {
-    return disk::undelete_disk(context_, std::move(name), std::move(claim));
+  Task<Status> undelete_disk(std::string name, meta::OperationGuard guard = {}) {
+    return disk::undelete_disk(context_, std::move(name), std::move(guard));
   }
-  Task<Status> purge_disk(std::string name, meta::ChangeClaim claim = {}) {
-    return disk::purge_disk(context_, std::move(name), std::move(claim));
+  Task<Status> purge_disk(std::string name, meta::OperationGuard guard = {}) {
+    return disk::purge_disk(context_, std::move(name), std::move(guard));
   }
 
   // Changes of several disks: see operation_runner.h.
@@ -137,7 +138,7 @@ class DiskAdmin {
   Task<Result<bool>> discard_disk_with_lost_head(DiskId id, meta::OperationGuard guard = {}) {
     return disk::discard_disk_with_lost_head(context_, id, std::move(guard));
   }
-  Task<Status> discard_disk(std::string name, meta::ChangeClaim claim = {});
+  Task<Status> discard_disk(std::string name, meta::OperationGuard guard = {});
 
   // For the controller. Folds and releases the disks of fenced streams and of streams whose writer
   // has been unresponsive for seconds, then deletes the streams and pins that nothing needs.

@@ -24,7 +24,7 @@ Status check_disk_size(uint64_t size_bytes) {
                     format_size(max_disk_size), size_bytes);
 }
 
-Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::ChangeClaim claim) {
+Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(disk.name));
   DiskRecord record;
   record.set_id(disk.id != DiskId{} ? get_value(disk.id)
@@ -34,7 +34,7 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::ChangeClai
   record.set_is_temporary(disk.is_temporary);
   *record.mutable_settings() = disk.settings;
   const Duration timeout = context_.options.operation_timeout;
-  const auto attempt_creation = [&](bool) { return try_create_disk(disk, record, claim); };
+  const auto attempt_creation = [&](bool) { return try_create_disk(disk, record, guard); };
   Status status = co_await retry_with_backoff(timeout, attempt_creation);
   // The source's fold can use up timeout, so the attempts that need no fold get their own.
   if (status.message() == commit_conflict_message)
@@ -66,7 +66,7 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
 }
 
 Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
-                                          const meta::ChangeClaim& claim) {
+                                          const meta::OperationGuard& guard) {
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
   store::ObjectWriter writer(context_.store, gc_epoch);
   VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
@@ -95,12 +95,12 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
   // The source may have stopped being a root, and a later cycle has not seen the new head.
   if (is_rule_enforced("disk.create_requires_gc_epoch"))
     meta::require_gc_epoch(transaction, gc_epoch);
-  claim.add_comparison(transaction);
+  guard.add_comparison(transaction);
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await creations_.commit(std::move(transaction)));
   // The record exists if an earlier copy of the transaction was applied.
   if (result.is_applied || result.current_values[1].exists()) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR(claim.check_result(result));
+  VARVE_CO_RETURN_IF_ERROR(guard.check_result(result));
   if (result.current_values[0].exists()) {
     // An operation may only have reserved the name.
     VARVE_CO_ASSIGN_OR_RETURN(

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "disk/server/disk_server.h"
-#include "meta/change_claim.h"
 #include "meta/commit_batcher.h"
+#include "meta/operation_guard.h"
 
 namespace varve::disk {
 
@@ -24,12 +24,13 @@ class DiskCreator {
  public:
   explicit DiskCreator(DiskServer& server) : server_(server), context_(server.get_context()) {}
 
-  Task<Result<DiskRecord>> create_disk(NewDisk disk, meta::ChangeClaim claim);
+  Task<Result<DiskRecord>> create_disk(NewDisk disk, meta::OperationGuard guard);
 
  private:
   Task<Result<history::Checkpoint>> write_initial_checkpoint(NewDisk& disk,
                                                              store::ObjectWriter& writer);
-  Task<Status> try_create_disk(NewDisk& disk, DiskRecord& record, const meta::ChangeClaim& claim);
+  Task<Status> try_create_disk(NewDisk& disk, DiskRecord& record,
+                               const meta::OperationGuard& guard);
 
   DiskServer& server_;
   ServerContext& context_;

@@ -12,7 +12,7 @@ namespace varve::disk {
 namespace {
 
 Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
-                             meta::ChangeClaim claim) {
+                             meta::OperationGuard guard) {
   ServerContext& context = server.get_context();
   const std::string key = get_disk_key(disk_id);
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
@@ -20,9 +20,9 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
   DiskRecord& record = disk.value;
   const bool keeps_history = !record.is_temporary();
   if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
-  if (record.is_deleted()) co_return co_await discard_disk_record(context, disk_id, claim);
+  if (record.is_deleted()) co_return co_await discard_disk_record(context, disk_id, guard);
   if (record.owner_stream_id() != 0) {
-    OwnerRequest request = make_owner_request(DiskId{record.id()}, claim);
+    OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
     request.mutable_delete_disk()->set_is_forced(is_forced);
     VARVE_CO_RETURN_IF_ERROR(
         convert_missing_to_conflict(co_await server.call_owner(request)).status());
@@ -41,7 +41,7 @@ Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,
-      co_await meta::commit_transaction(context.meta, {.guard = claim}, std::move(transaction)));
+      co_await meta::commit_transaction(context.meta, {.guard = guard}, std::move(transaction)));
   co_return result.is_applied ? Status() : absl::AbortedError("the disk has changed meanwhile");
 }
 
@@ -58,15 +58,15 @@ Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const Disk
 }
 
 Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
-                         meta::ChangeClaim claim) {
+                         meta::OperationGuard guard) {
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context.meta, name));
   co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool) {
-    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, claim);
+    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, guard);
   });
 }
 
-Task<Status> undelete_disk(ServerContext& context, std::string name, meta::ChangeClaim claim) {
+Task<Status> undelete_disk(ServerContext& context, std::string name, meta::OperationGuard guard) {
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, co_await find_deleted_disk(context.meta, name));
   NameRecord name_record;
   name_record.set_disk_id(disk.value.id());
@@ -93,7 +93,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Chang
     transaction.mutations.push_back({get_deleted_name_key(disk.value), std::nullopt});
     VARVE_CO_ASSIGN_OR_RETURN(
         const meta::CommitResult result,
-        co_await meta::commit_transaction(context.meta, {.guard = claim}, std::move(transaction)));
+        co_await meta::commit_transaction(context.meta, {.guard = guard}, std::move(transaction)));
     if (result.is_applied) break;
     VARVE_CO_ASSIGN_OR_RETURN(disk, meta::parse_versioned<DiskRecord>(result.current_values[0]));
     if (!disk.exists()) co_return make_error(StatusCode::kNotFound, "'{}' has been purged", name);
@@ -103,7 +103,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Chang
   co_return Status();
 }
 
-Task<Status> purge_disk(ServerContext& context, std::string name, meta::ChangeClaim claim) {
+Task<Status> purge_disk(ServerContext& context, std::string name, meta::OperationGuard guard) {
   Result<VersionedDisk> disk = co_await find_deleted_disk(context.meta, name);
   if (absl::IsNotFound(disk.status()) && (co_await find_live_disk(context.meta, name)).ok()) {
     co_return make_error(StatusCode::kFailedPrecondition, "'{}' is not deleted; delete it first",
@@ -118,7 +118,7 @@ Task<Status> purge_disk(ServerContext& context, std::string name, meta::ChangeCl
     remove_disk_record(transaction, *disk);
     VARVE_CO_ASSIGN_OR_RETURN(
         const meta::CommitResult result,
-        co_await meta::commit_transaction(context.meta, {.guard = claim}, std::move(transaction)));
+        co_await meta::commit_transaction(context.meta, {.guard = guard}, std::move(transaction)));
     if (result.is_applied) break;
     disk = co_await read_record<DiskRecord>(context.meta, get_disk_key(DiskId{disk->value.id()}),
                                             ReadMode::current);

@@ -105,7 +105,7 @@ Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string 
 
 Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string source_name,
                                                 EntryRange range, std::string target_name,
-                                                bool is_forced, meta::ChangeClaim claim) {
+                                                bool is_forced, meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(check_has_no_snapshot(range));
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord target,
@@ -124,7 +124,7 @@ Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string 
   }
   VARVE_CO_RETURN_IF_ERROR(co_await check_replay_range(context, source, first_sequence, target));
 
-  OwnerRequest request = make_owner_request(DiskId{target.id()}, claim);
+  OwnerRequest request = make_owner_request(DiskId{target.id()}, guard);
   OwnerRequest::Replay& replay = *request.mutable_replay();
   replay.set_source_head(serialize_hash(source.head_hash));
   replay.set_first_sequence(get_value(first_sequence));

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "disk/server/disk_server.h"
-#include "meta/change_claim.h"
+#include "meta/operation_guard.h"
 
 namespace varve::disk {
 
@@ -27,6 +27,6 @@ Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string 
 // Applies a range of the source's entries to the target. Returns the target's last sequence.
 Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string source_name,
                                                 EntryRange range, std::string target_name,
-                                                bool is_forced, meta::ChangeClaim claim);
+                                                bool is_forced, meta::OperationGuard guard);
 
 }  // namespace varve::disk

@@ -4,16 +4,16 @@
 
 namespace varve::disk {
 
-OwnerRequest make_owner_request(DiskId disk_id, const meta::ChangeClaim& claim) {
+OwnerRequest make_owner_request(DiskId disk_id, const meta::OperationGuard& guard) {
   OwnerRequest request;
   request.set_disk_id(get_value(disk_id));
-  request.set_claim_key(claim.key);
-  request.set_claim_revision(get_value(claim.revision));
+  request.set_guard_key(guard.key);
+  request.set_guard_revision(get_value(guard.revision));
   return request;
 }
 
-meta::ChangeClaim get_claim(const OwnerRequest& request) {
-  return {request.claim_key(), meta::Revision{request.claim_revision()}};
+meta::OperationGuard get_guard(const OwnerRequest& request) {
+  return {request.guard_key(), meta::Revision{request.guard_revision()}};
 }
 
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id) {

@@ -2,8 +2,8 @@
 
 #include "disk/protocol/owner_protocol.pb.h"
 #include "log/stream_record.pb.h"
-#include "meta/change_claim.h"
 #include "meta/cluster/node_context.h"
+#include "meta/operation_guard.h"
 
 namespace varve::disk {
 
@@ -13,8 +13,8 @@ inline constexpr rpc::Method maintenance_method{0x0403};
 inline constexpr rpc::Method load_method{0x0404};
 inline constexpr rpc::Method mark_method{0x0405};
 
-OwnerRequest make_owner_request(DiskId disk_id, const meta::ChangeClaim& claim = {});
-meta::ChangeClaim get_claim(const OwnerRequest& request);
+OwnerRequest make_owner_request(DiskId disk_id, const meta::OperationGuard& guard = {});
+meta::OperationGuard get_guard(const OwnerRequest& request);
 
 // Returns the record of a node that has the server role.
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id);

@@ -30,7 +30,7 @@ Status convert_retention_error(const Status& status) {
 
 // Publishes the entries that make_entries(ObjectWriter&), a Task<Result<NewEntries>>, returns.
 template <typename Function>
-Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeClaim claim,
+Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::OperationGuard guard,
                              Function make_entries) {
   StreamState& state = stream.get_state();
   const Semaphore::Permit lock = co_await state.head_mutex.acquire();
@@ -64,7 +64,7 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::ChangeC
   extend_direct_client_fence(record, disk.unfolded.get_last_sequence(), sequence);
   meta::Transaction transaction;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
-  claim.add_comparison(transaction);
+  guard.add_comparison(transaction);
   const Result<meta::Revision> revision =
       co_await publication.commit(state.backlog.get_folded_batch(), std::move(transaction));
   if (absl::IsFailedPrecondition(revision.status())) {
@@ -97,9 +97,9 @@ Task<Result<std::vector<history::HistoryEntry>>> read_replay_step(history::Histo
 }  // namespace
 
 Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber sequence,
-                          meta::ChangeClaim claim) {
+                          meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(
-      stream, disk, claim, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
+      stream, disk, guard, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
         VARVE_CO_ASSIGN_OR_RETURN(
             history::Checkpoint checkpoint,
             co_await history::write_checkpoint_at(stream.get_state().context.history,
@@ -119,7 +119,7 @@ Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber s
 }
 
 Task<Status> resize_disk(OwnedStream& stream, OwnedDisk& disk, uint64_t size_bytes,
-                         meta::ChangeClaim claim) {
+                         meta::OperationGuard guard) {
   const DiskRecord& record = disk.record.value;
   if (size_bytes == record.size_bytes()) co_return Status();
   if (size_bytes < record.size_bytes()) {
@@ -128,7 +128,7 @@ Task<Status> resize_disk(OwnedStream& stream, OwnedDisk& disk, uint64_t size_byt
                          record.size_bytes(), size_bytes);
   }
   co_return co_await publish_entries(
-      stream, disk, claim, [&](store::ObjectWriter&) -> Task<Result<NewEntries>> {
+      stream, disk, guard, [&](store::ObjectWriter&) -> Task<Result<NewEntries>> {
         const history::HistoryEntry entry{.operation = Operation::resize, .length = size_bytes};
         co_return NewEntries{{entry}, size_bytes};
       });
@@ -150,7 +150,7 @@ Status check_replayable(const history::HistoryEntry& entry, const DiskRecord& ta
 }
 
 Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
-                                      OwnerRequest::Replay request, meta::ChangeClaim claim) {
+                                      OwnerRequest::Replay request, meta::OperationGuard guard) {
   ServerContext& context = stream.get_state().context;
   if (context.store.is_full()) co_return absl::ResourceExhaustedError("the cluster is full");
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<history::HistoryEntry> entries,
@@ -165,7 +165,7 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
     converter.add_change(std::move(entry), nullptr);
   }
   VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(
-      stream, disk, claim, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
+      stream, disk, guard, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
         // The source's pin is dropped when its holder fails. Marking the blocks makes the result
         // independent of it.
         if (is_rule_enforced("disk.replay_marks_blocks")) {

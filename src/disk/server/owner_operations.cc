@@ -50,8 +50,8 @@ Task<Semaphore::Permit> lock_unheld_disk(OwnedDisk& disk) {
 // One request, from the moment that it holds the disk's operation_mutex.
 class OwnerOperation {
  public:
-  OwnerOperation(const LocalDisk& local, meta::ChangeClaim claim)
-      : stream_(*local.stream), disk_(*local.disk), claim_(std::move(claim)) {}
+  OwnerOperation(const LocalDisk& local, meta::OperationGuard guard)
+      : stream_(*local.stream), disk_(*local.disk), guard_(std::move(guard)) {}
   OwnerOperation(const OwnerOperation&) = delete;
   ~OwnerOperation() { disk_.unblock_writes(); }
 
@@ -63,7 +63,7 @@ class OwnerOperation {
         co_return co_await hold(request.hold());
       case OwnerRequest::kResize:
         VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
-        co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes(), claim_);
+        co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes(), guard_);
       case OwnerRequest::kReplay:
         co_return co_await replay(request.replay(), response);
       case OwnerRequest::kChangeSettings:
@@ -71,11 +71,11 @@ class OwnerOperation {
       case OwnerRequest::kRelease:
         co_return co_await release(request.release());
       case OwnerRequest::kAttach:
-        co_return co_await attach_disk(stream_, disk_, request.attach(), claim_, response);
+        co_return co_await attach_disk(stream_, disk_, request.attach(), guard_, response);
       case OwnerRequest::kDetach:
-        co_return co_await detach_disk(stream_, disk_, request.detach(), claim_, response);
+        co_return co_await detach_disk(stream_, disk_, request.detach(), guard_, response);
       case OwnerRequest::kClearDirectClientFence:
-        co_return co_await clear_direct_client_fence(stream_, disk_, claim_);
+        co_return co_await clear_direct_client_fence(stream_, disk_, guard_);
       case OwnerRequest::kDeleteDisk:
         co_return co_await delete_disk(request.delete_disk());
       default:
@@ -109,7 +109,7 @@ class OwnerOperation {
 
   Task<Status> restore(const OwnerRequest::Restore& request) {
     VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
-    co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, claim_);
+    co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, guard_);
   }
 
   // The record then keeps the writes blocked, under this owner and under any later one.
@@ -119,7 +119,7 @@ class OwnerOperation {
     DiskRecord record = disk_.record.value;
     *record.mutable_hold() = make_hold(request.operation_id(), request.member_index());
     meta::Transaction transaction;
-    claim_.add_comparison(transaction);
+    guard_.add_comparison(transaction);
     co_return co_await stream_.update_record(disk_, std::move(record), std::move(transaction));
   }
 
@@ -152,7 +152,7 @@ class OwnerOperation {
       settings.set_max_bytes_per_second(request.max_bytes_per_second());
     }
     meta::Transaction transaction;
-    claim_.add_comparison(transaction);
+    guard_.add_comparison(transaction);
     VARVE_CO_RETURN_IF_ERROR(
         co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));
     disk_.admission.rate_limiter.reset_allowance();
@@ -161,9 +161,9 @@ class OwnerOperation {
   }
 
   // A release blocks writes and closes the disk before its commit, so it must not begin during an
-  // outage. A comparison of the claim in that commit would be too late too.
+  // outage. A comparison of the guard in that commit would be too late too.
   Task<Status> check_release_can_commit() {
-    if (!claim_.key.empty()) co_return co_await claim_.check_is_current(context_.meta);
+    if (!guard_.key.empty()) co_return co_await guard_.check_is_current(context_.meta);
     std::vector<std::string> keys{get_disk_key(disk_.get_id())};
     co_return (co_await context_.meta.get_current(std::move(keys))).status();
   }
@@ -228,7 +228,7 @@ class OwnerOperation {
                            disk_.record.value.name(), expected_sequence);
     }
     VARVE_CO_ASSIGN_OR_RETURN(const uint64_t entry_count,
-                              co_await replay_entries(stream_, disk_, request, claim_));
+                              co_await replay_entries(stream_, disk_, request, guard_));
     response.set_replayed_entry_count(entry_count);
     if (const auto disk = stream_.find_disk(disk_.get_id()))
       stream_.get_fold_pipeline().get_merger().start_merge_if_due(disk);
@@ -251,7 +251,7 @@ class OwnerOperation {
     VARVE_CO_ASSIGN_OR_RETURN(
         meta::Transaction transaction,
         co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));
-    claim_.add_comparison(transaction);
+    guard_.add_comparison(transaction);
     if (!is_release_deferred) {
       co_return co_await stream_.release_disk(disk_, std::move(record), std::move(transaction));
     }
@@ -271,7 +271,7 @@ class OwnerOperation {
 
   OwnedStream& stream_;
   OwnedDisk& disk_;
-  const meta::ChangeClaim claim_;
+  const meta::OperationGuard guard_;
   ServerContext& context_ = stream_.get_state().context;
 };
 
@@ -295,12 +295,12 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
     }
   } else if (!request.has_describe()) {
     const Semaphore::Permit lock = co_await lock_unheld_disk(disk);
-    // A stale request must not block or disconnect clients. Its commit compares the claim again.
-    const meta::ChangeClaim claim = get_claim(request);
-    VARVE_CO_RETURN_IF_ERROR(co_await claim.check_is_current(context.meta));
+    // A stale request must not block or disconnect clients. Its commit compares the guard again.
+    const meta::OperationGuard guard = get_guard(request);
+    VARVE_CO_RETURN_IF_ERROR(co_await guard.check_is_current(context.meta));
     if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
     if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
-    OwnerOperation operation(local, claim);
+    OwnerOperation operation(local, guard);
     VARVE_CO_RETURN_IF_ERROR(co_await operation.perform(request, response));
   }
 

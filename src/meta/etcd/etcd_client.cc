@@ -77,7 +77,7 @@ Duration EtcdClient::get_hedge_delay() const {
 
 // The hedge delay grows with the latency of the preferred member, so without early hedges a process
 // would never leave a member that is much slower than the others.
-bool EtcdClient::claim_early_hedge() {
+bool EtcdClient::take_early_hedge() {
   const MonotonicTime now = get_current_time();
   if (now - last_early_hedge_time_.load() < early_hedge_interval) return false;
   last_early_hedge_time_ = now;
@@ -176,7 +176,7 @@ Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime
   for (size_t attempt_index = 0; !outcome.result && get_current_time() < deadline;
        ++attempt_index) {
     attempts.spawn(read_from_member((first_index + attempt_index) % member_count, body, outcome));
-    const bool is_early = attempt_index == 0 && claim_early_hedge();
+    const bool is_early = attempt_index == 0 && take_early_hedge();
     const MonotonicTime next_time =
         std::min(deadline, get_current_time() + (is_early ? options_.hedge_delay : delay));
     // A failure starts the next attempt at once, except after the last member of a round.

@@ -58,7 +58,7 @@ class EtcdClient {
   explicit EtcdClient(EtcdOptions options);
 
   Duration get_hedge_delay() const;
-  bool claim_early_hedge();
+  bool take_early_hedge();
   void prefer_next_member(size_t failed_index);
   Task<HttpResponse> post_transaction(size_t member_index, std::string body, bool is_idempotent);
   Task<Result<EtcdResponse>> decode_http_response(size_t member_index, HttpResponse response);
