@@ -12,7 +12,7 @@ namespace {
 
 constexpr std::string_view incarnation_key_prefix = "incarnations/";
 constexpr char superseded_payload_type[] = "varve/superseded";
-constexpr Duration poll_timeout = 2500ms;
+constexpr Duration outage_timeout = 2500ms;
 // Callers may repeat a failed request at once, since one to etcd takes time.
 constexpr Duration refusal_delay = 100ms;
 constexpr Duration acceptance_poll_interval = 10ms;
@@ -139,11 +139,14 @@ Task<Status> EtcdSession::wait_until_superseded(MetaStore& meta) {
   };
   PrefixWatcher watcher(meta, std::string(incarnation_key_prefix), observe_entries);
   const std::vector<std::string> keys{incarnation_key_};
-  for (;; co_await sleep_for(poll_interval)) {
-    const MonotonicTime start_time = get_current_time();
+  // The start of the first poll since the last response.
+  for (MonotonicTime start_time = get_current_time();; co_await sleep_for(poll_interval)) {
+    if (last_response_time_.load() >= start_time) start_time = get_current_time();
     Result<std::vector<KeyValue>> values =
-        co_await run_with_timeout(poll_timeout, meta.get_many(keys));
-    if (!values.ok() && last_response_time_.load() < start_time) lacks_etcd_ = true;
+        co_await run_with_timeout(outage_timeout, meta.get_many(keys));
+    if (last_response_time_.load() < start_time &&
+        get_current_time() - start_time >= outage_timeout)
+      lacks_etcd_ = true;
     if (values.ok() && values->front().revision < incarnation_)
       values = co_await meta.get_current(keys);
     if (!values.ok() || values->front().revision == incarnation_) continue;

@@ -38,7 +38,7 @@ class EtcdSession {
   Task<Status> wait_until_superseded(MetaStore& meta);
   rpc::IncarnationTable& get_incarnation_table() { return table_; }
 
-  // True if etcd has responded to no request since a poll began that has failed or timed out.
+  // True once polls have failed for 2.5 s, in which etcd has responded to no other request either.
   bool lacks_etcd() const { return lacks_etcd_; }
   MonotonicTime get_last_response_time() const { return last_response_time_; }
 

@@ -77,6 +77,16 @@ TEST_F(EtcdSessionTest, EveryStoreKnowsOfAnOutageUntilAnyRequestSucceeds) {
   EXPECT_FALSE(first_store_->lacks_etcd());
 }
 
+TEST_F(EtcdSessionTest, PollsThatFailAtOnceAreNoOutageBeforeItsTimeout) {
+  get_etcd().get_options().request_timeout = 10ms;
+  get_etcd().get_options().is_available = false;
+  run_for(1min);
+  run(first_.wait_until_superseded(*first_store_), 2400ms).IgnoreError();
+  EXPECT_FALSE(first_.lacks_etcd());
+  run(first_.wait_until_superseded(*first_store_), 3s).IgnoreError();
+  EXPECT_TRUE(first_.lacks_etcd());
+}
+
 TEST_F(EtcdSessionTest, OnlyATransactionWithAPutRaisesTheIdentityKey) {
   RevisionFloor floor(NodeId{1});
   floor.set_is_etcd_accepted(true);
