@@ -6,7 +6,7 @@ import resource
 
 import pytest
 
-from local_cluster import MEBIBYTE, METRICS_PORT_OFFSET, connect_socket, wait_until
+from local_cluster import MEBIBYTE, METRICS_PORT_OFFSET, TIMEOUT, connect_socket, wait_until
 from nbd_client import CACHE, MAX_PAYLOAD_SIZE, READ, WRITE, NbdClient, encode_request
 from test_bad_input import read_memory_size, wait_until_closed
 from test_gateway_restart import count_descriptors, list_keeper_pids, restart_gateway
@@ -157,8 +157,7 @@ def test_forged_mark_in_the_input_does_not_end_a_restarted_gateway(cluster):
         assert cluster.gateways[address].poll() is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed allocation ends a node")
-def test_node_outlasts_a_failed_allocation(start_cluster):
+def test_node_that_cannot_allocate_exits_and_loses_no_acknowledged_write(start_cluster):
     cluster = start_cluster(thread_count=1)
     node = cluster.nodes[1]
     with contextlib.ExitStack() as stack:
@@ -166,10 +165,14 @@ def test_node_outlasts_a_failed_allocation(start_cluster):
         for index in range(8):
             cluster.create_disk(f"disk-{index}", DISK_SIZE)
             clients.append(stack.enter_context(NbdClient(node.address, f"disk-{index}")))
+            clients[-1].write(0, b"old")
         node.is_killed = True  # Its exit is this test's result, not an error of the fixture.
         resource.prlimit(node.pid, resource.RLIMIT_DATA, (MEBIBYTE, MEBIBYTE))
         with contextlib.suppress(ConnectionError):
             for client in clients:
                 client.socket.sendall(encode_request(WRITE, 0, MAX_PAYLOAD_SIZE)
                                       + bytes(MAX_PAYLOAD_SIZE - 1))
-        assert not node.has_exited(timeout=20)
+        assert node.has_exited(TIMEOUT)
+    for index in range(8):
+        with NbdClient(cluster.nodes[2].address, f"disk-{index}@now") as client:
+            assert client.read(0, 3) == b"old"

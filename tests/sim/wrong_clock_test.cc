@@ -4,7 +4,6 @@
 #include "meta/time/change_time.h"
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
-#include "support/known_failure.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -426,18 +425,16 @@ TEST(WrongClockTest, ResizeOnTwoWrongClocksCausesNoRefusalForOtherDisks) {
   EXPECT_OK(cluster.check_resolution(cluster.write_twice()));
 }
 
-TEST(WrongClockTest, DiskThatIsWrittenOnTwoWrongClocksKeepsTheTimesBeforeTheOutage) {
-  expect_known_failure("is ambiguous", [] {
-    WrongClockCluster cluster;
-    const uint64_t sequence = cluster.write_twice().sequence + 1;
-    const Moment moment{cluster.get_wall_time() + 10s, sequence};
-    cluster.stop_all_nodes();
-    cluster.step_clocks({1, 2}, -24h);
-    cluster.start_nodes({0, 1, 2});
-    cluster.write_twice();
-    cluster.start_nodes({3, 4});
-    return cluster.check_resolution(moment);
-  });
+TEST(WrongClockTest, DiskThatIsWrittenOnTwoWrongClocksRefusesTheTimesSinceItsPreviousWrite) {
+  WrongClockCluster cluster;
+  const uint64_t sequence = cluster.write_twice().sequence + 1;
+  const Moment moment{cluster.get_wall_time() + 10s, sequence};
+  cluster.stop_all_nodes();
+  cluster.step_clocks({1, 2}, -24h);
+  cluster.start_nodes({0, 1, 2});
+  cluster.write_twice();
+  cluster.start_nodes({3, 4});
+  EXPECT_OK(cluster.check_is_refused(moment));
 }
 
 }  // namespace

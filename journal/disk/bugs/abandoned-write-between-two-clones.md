@@ -1,6 +1,6 @@
 # A dead client's writes are applied between two clones of `@now`
 
-Date: 2027-01-09. Commit: 3b123b4. Status: open.
+Date: 2027-01-09. Commit: 3b123b4. Status: limit.
 
 **Found by** a model following the untried leads of earlier testers.
 
@@ -16,3 +16,5 @@ so a live client with a stalled write could be closed. An attachment id cannot s
 **Workaround.** Open the disk itself once before the first clone. No write of a closed connection is applied after that.
 
 **Test.** `AbandonedWriteIsNotAppliedBetweenTwoResolutionsOfNow`, which is expected to fail.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `AbandonedWriteCanFollowAResolutionOfNowButChangesNoPastState` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

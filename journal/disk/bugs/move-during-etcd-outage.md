@@ -1,6 +1,6 @@
 # The balancer stalled a disk for a whole etcd outage
 
-Date: 2027-01-09. Commit: 82c9081. Status: open.
+Date: 2027-01-09. Commit: 82c9081. Status: limit.
 
 **Found by** models testing the log and recording histories.
 
@@ -18,3 +18,5 @@ and a later takeover fences both streams. Older nodes would misread such a recor
 **Tests.** `NoMoveBeginsWithoutEtcd`; `DiskSurvivesAnOutageThatBeginsAtTheCommitOfItsMove` is expected to fail.
 
 **Cost.** One or two etcd round trips per move, during the second of which writes wait. Not measured.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `DiskWaitsForAnOutageThatBeginsAtTheCommitOfItsMove` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

@@ -1,6 +1,6 @@
 # A client without a gateway hangs with its node
 
-Date: 2027-01-09. Commit: 6a45133. Status: open.
+Date: 2027-01-09. Commit: 6a45133. Status: limit.
 
 **Found by** a review of the documents, and repeated by a model that recorded clients' requests.
 
@@ -15,3 +15,5 @@ A watchdog process with copies of the sockets could shut them down while only th
 since no packet then leaves it. And a closed connection fails the disk of a client that does not reconnect, which outlasts a pause today. `TCP_USER_TIMEOUT` does not apply, as the kernel acknowledges every packet.
 
 **Test.** `test_direct_client_loses_its_connection_to_a_paused_node`, expected to fail.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `test_direct_client_waits_for_its_paused_node_and_then_reads_nothing_stale` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

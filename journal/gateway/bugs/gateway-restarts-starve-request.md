@@ -1,6 +1,6 @@
 # Frequent gateway restarts starve a slow request
 
-Date: 2027-01-09. Commit: 6a45133. Status: open.
+Date: 2027-01-09. Commit: 6a45133. Status: limit.
 
 **Found by** a [fault run](../../testing/measurements/fault-runs-with-stripes.md#a-gateway-that-stalls), and repeated by a model on a link of 1 MB/s.
 
@@ -13,3 +13,5 @@ payloads for absent gateways, and partial replies in the replay buffer. None of 
 [keep its wait](restarted-requests.md).
 
 **Test.** `test_request_outlasts_gateway_restarts_at_shorter_intervals`, expected to fail.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `test_request_that_gateway_restarts_interrupt_completes_once_they_stop` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

@@ -1,6 +1,6 @@
 # The first write of an idle stream waits without etcd and one log node
 
-Date: 2027-01-09. Commit: f7bf925. Status: open.
+Date: 2027-01-09. Commit: f7bf925. Status: limit.
 
 **Found by** a model reading the documented limits, and shown by a model recording clients' requests.
 
@@ -13,3 +13,5 @@ two losses, so ending the log is wrong there. Hence either that write or the rec
 **Rejected.** Dropping the mark, which makes every idle disk wait for a dead node after a power loss, a likelier fault. Four copies and four replies moves both waits to two down members, and needs a new cluster version, since an older recoverer accepts three.
 
 **Tests.** `FirstWriteOfAnIdleStreamNeedsNeitherEtcdNorAllMembers`, expected to fail. `WriteAfterTheMarkSurvivesTwoUndetectedRollbacks` loses a write without the wait.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `FirstWriteOfAnIdleStreamWaitsForEtcdWhileAMemberIsDown` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

@@ -1,6 +1,6 @@
 # A takeover waits for one member after two others have restarted
 
-Date: 2027-01-09. Commit: f7bf925. Status: open.
+Date: 2027-01-09. Commit: f7bf925. Status: limit.
 
 **Found by** a model reading the documented limits. A model recording clients' requests showed that a crash of three nodes is enough.
 
@@ -18,3 +18,5 @@ may have forgotten, a copy is certain only if k + r ≥ 8. So three copies need 
 record can prove that a restart was no rollback, since it is rolled back too.
 
 **Tests.** `RecoveryDoesNotWaitForOneOfThreeCrashedMembers`, expected to fail. `SurvivesTwoRollbacksThatNoHighWaterMarkDetects` loses a write without the wait, and `HealthIsUnavailableWhileADiskWaitsForALogNode` checks the health.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `RecoveryWaitsForOneOfThreeCrashedMembers` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

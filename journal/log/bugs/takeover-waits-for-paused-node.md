@@ -1,6 +1,6 @@
 # Beside a lost node, a takeover or read waits for paused nodes
 
-Date: 2027-01-09. Commit: f7bf925. Status: open.
+Date: 2027-01-09. Commit: f7bf925. Status: limit.
 
 **Found by** a model reading the documented limits, and shown by a model recording clients' requests.
 
@@ -10,3 +10,5 @@ Date: 2027-01-09. Commit: f7bf925. Status: open.
 The running nodes and etcd are equal in both, and the second has one loss, so ending the log is wrong. The same holds for an object. For a read, the only other answer is `EIO`, which a guest takes for lost data although it is intact.
 
 **Test.** `RecoveryDoesNotWaitForPausedMembersBesideALostOne`, expected to fail.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `RecoveryWaitsForPausedMembersBesideALostOne` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

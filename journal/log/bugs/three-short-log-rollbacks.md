@@ -1,6 +1,6 @@
 # Three short rollbacks shorten the log unnoticed
 
-Date: 2027-01-09. Commit: f7bf925. Status: open.
+Date: 2027-01-09. Commit: f7bf925. Status: limit.
 
 **Found by** a model reading the documented limits.
 
@@ -13,3 +13,5 @@ In another the power fails just before the write. All devices and etcd are then 
 Members that have not restarted do remember the last acknowledged batch, and recovery then waits.
 
 **Test.** `ThreeShortRollbacksAreNoticed`, expected to fail.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `TwoShortRollbacksLoseNothingButAThirdShortensTheLog` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

@@ -1,6 +1,6 @@
 # An unverified start on two wrong clocks refuses times at which all clocks were right
 
-Date: 2027-01-09. Commit: c01507c. Status: open.
+Date: 2027-01-09. Commit: c01507c. Status: limit.
 
 **Found by** a model testing [the unverified start](wrong-clock-blocks-start.md).
 
@@ -19,3 +19,5 @@ For a listed disk, the times from its last write before the outage stay refused,
 **Tests.** `StartOnTwoClocksThatAreBehindLeavesEarlierTimesExact`; expected to fail: `DiskThatIsWrittenOnTwoWrongClocksKeepsTheTimesBeforeTheOutage`.
 
 **Cost.** That of the list.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `DiskThatIsWrittenOnTwoWrongClocksRefusesTheTimesSinceItsPreviousWrite` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

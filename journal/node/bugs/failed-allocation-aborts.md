@@ -1,6 +1,6 @@
 # A failed allocation ends a process
 
-Date: 2027-01-09. Commit: c6ca464. Status: open.
+Date: 2027-01-09. Commit: c6ca464. Status: limit.
 
 **Found by** a model reading the documented limits.
 
@@ -17,3 +17,5 @@ A reserve only moves the limit. Refusing just the receive buffers would pass the
 **Test.** `test_node_outlasts_a_failed_allocation`, expected to fail.
 
 **Cost.** None.
+
+**Now a limit.** `docs/guarantees.md` states this behaviour, and `test_node_that_cannot_allocate_exits_and_loses_no_acknowledged_write` asserts it in place of the expected failure: a test that expects the impossible invites a harmful fix.

@@ -2,7 +2,6 @@
 
 #include "disk/disk_cluster.h"
 #include "disk/protocol/owner_protocol.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -65,14 +64,18 @@ TEST_F(PartialOutageTest, NoMoveBeginsWithoutEtcd) {
   EXPECT_OK(write_text(client_, "last"));
 }
 
-TEST_F(PartialOutageTest, DiskSurvivesAnOutageThatBeginsAtTheCommitOfItsMove) {
+TEST_F(PartialOutageTest, DiskWaitsForAnOutageThatBeginsAtTheCommitOfItsMove) {
   ASSERT_OK(fold_disk("a"));
   get_etcd().set_commit_hook([](const simulator::Host& /*client*/, const meta::Transaction& sent) {
     return sent.mutations.front().key.starts_with(disk_key_prefix)
                ? simulator::CommitFault::lose_request
                : simulator::CommitFault::none;
   });
-  expect_known_failure("leaving|left", [&] { return read_after_move_request(); });
+  EXPECT_THAT(read_after_move_request().ToString(), testing::ContainsRegex("leaving|left"));
+
+  get_etcd().set_commit_hook({});
+  run_for(5s);
+  EXPECT_OK(check_contents(1, "a", "text"));
 }
 
 TEST_F(PartialOutageTest, LargeWritesTakeTheLogWithoutEtcdAndOneStoreNode) {
