@@ -30,9 +30,9 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | open |
-| [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | open |
 | [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | open |
+| [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | limit |
+| [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | limit |
 | [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | limit |
 | [An abandoned write replaced an acknowledged one on a shared disk](bugs/abandoned-write-on-shared-disk.md) | 2027-01-09 | fixed |
 | [A killed VM's write surfaced between two reads of its successor](bugs/abandoned-write-surfaces-between-reads.md) | 2027-01-09 | fixed |

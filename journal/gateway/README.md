@@ -24,11 +24,11 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | open |
-| [Frequent gateway restarts starve a slow request](bugs/gateway-restarts-starve-request.md) | 2027-01-09 | open |
 | [More than 256 disconnects from a shared disk later fenced its running VM](bugs/many-disconnects-leave-writers.md) | 2027-01-09 | open |
-| [Large writes starved on a saturated gateway that restarts](bugs/partial-payloads-under-gateway-restarts.md) | 2027-01-09 | open |
 | [A gateway closed its TCP client at the fifth takeover of one write](bugs/takeovers-use-up-client-probes.md) | 2027-01-09 | open |
+| [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | limit |
+| [Frequent gateway restarts starve a slow request](bugs/gateway-restarts-starve-request.md) | 2027-01-09 | limit |
+| [Large writes starved on a saturated gateway that restarts](bugs/partial-payloads-under-gateway-restarts.md) | 2027-01-09 | limit |
 | [A process could not open a new disk with a deleted disk's name](bugs/recreated-disk-gets-old-attachment.md) | 2027-01-09 | limit |
 | [A refusal of the retry timeout can last until QEMU exits](bugs/refusal-outlasts-retry-timeout.md) | 2027-01-09 | limit |
 | [A connection that opened during a restore was not fenced](bugs/attachment-during-restore.md) | 2027-01-09 | fixed |

@@ -25,8 +25,8 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [etcd's quota and certificates](bugs/etcd-quota-and-certificates.md) | 2027-01-09 | open |
-| [An unverified start on two wrong clocks refuses times at which all clocks were right](bugs/unverified-start-refuses-earlier-times.md) | 2027-01-09 | open |
+| [etcd's quota and certificates](bugs/etcd-quota-and-certificates.md) | 2027-01-09 | limit |
+| [An unverified start on two wrong clocks refuses times at which all clocks were right](bugs/unverified-start-refuses-earlier-times.md) | 2027-01-09 | limit |
 | [After a backward correction of the clocks, a restore by time lacked writes](bugs/backward-correction-repeats-times.md) | 2027-01-09 | fixed |
 | [After an unverified start, a restore by time contained later writes](bugs/clamped-timestamps-hide-an-ambiguous-time.md) | 2027-01-09 | fixed |
 | [A restore by time was wrong while cluster time was off](bugs/clock-error-has-no-bound.md) | 2027-01-09 | fixed |

@@ -6,7 +6,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A failed allocation ends a process](bugs/failed-allocation-aborts.md) | 2027-01-09 | open |
+| [A failed allocation ends a process](bugs/failed-allocation-aborts.md) | 2027-01-09 | limit |
 | [A replaced host that booted again evicted its replacement](bugs/former-host-evicts-replacement.md) | 2027-01-09 | limit |
 | [Compaction moved blocks onto three directories that were then discarded](bugs/compaction-onto-empty-directories.md) | 2027-01-09 | fixed |
 | [A corrupt file `probe` kept a node from starting](bugs/corrupt-probe-file-stops-node.md) | 2027-01-09 | fixed |
