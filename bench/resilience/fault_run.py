@@ -19,7 +19,7 @@ from resilience.fault_injector import HEALTH_TIMEOUT_SECONDS, FaultInjector
 from resilience.gateway_restarts import RestartedGateway
 from resilience.planted_violations import (VIOLATIONS, keep_records, read_disk_names, read_records,
                                            rewrite_history)
-from resilience.rolling_upgrade import enable_erasure_coding, upgrade_nodes
+from resilience.rolling_upgrade import upgrade_nodes
 from resilience.secured_cluster import SecuredCluster
 from resilience.stalls import Outage, find_longest_stall
 
@@ -126,8 +126,6 @@ def run_load(cluster: Cluster, injector: FaultInjector,
         if arguments.upgrade_from:
             assert isinstance(cluster, SecuredCluster)
             upgrade_nodes(cluster, injector, arguments.binary)
-            if arguments.erasure_coding:
-                enable_erasure_coding(cluster, injector)
         while time.monotonic() < end_time:
             injector.inject_next_fault()
         expiry.result()

@@ -1,5 +1,6 @@
 """Upgrades a running cluster one node at a time, with faults between the steps."""
 
+import itertools
 import subprocess
 import time
 from contextlib import suppress
@@ -12,21 +13,22 @@ JOIN_ATTEMPT_SECONDS = 3
 
 
 def get_supported_versions(cluster: SecuredCluster) -> list[int]:
-    """Release 0.1.0, which supports version 1, reports no versions."""
-    return [node.get("supported_version", 1) for node in cluster.get_status()["nodes"]]
+    return [node["supported_version"] for node in cluster.get_status()["nodes"]]
 
 
 def upgrade_nodes(cluster: SecuredCluster, injector: FaultInjector, binary: Path) -> None:
     old_binary = cluster.binary
     old_version = min(get_supported_versions(cluster))
-    for node_id in cluster.node_binaries:
-        if cluster.get_status().get("cluster_version", 0) > old_version:
+    faults = [injector.pause_nodes, injector.wipe_nodes, injector.kill_during_moves,
+              injector.roll_back_nodes, injector.kill_all_nodes, injector.kill_nodes]
+    for node_id, fault in zip(cluster.node_binaries, itertools.cycle(faults)):
+        if cluster.get_status()["cluster_version"] > old_version:
             raise RuntimeError(f"the version was raised before node_id={node_id} supported it")
         cluster.stop_node(node_id)
         cluster.binary = cluster.node_binaries[node_id] = binary
         cluster.start_members()
         print(f"upgraded node_id={node_id}", flush=True)
-        injector.inject_fault(injector.kill_nodes if node_id % 2 else injector.pause_nodes)
+        injector.inject_fault(fault)
     new_version = max(get_supported_versions(cluster))
     deadline = time.monotonic() + HEALTH_TIMEOUT_SECONDS
     while (version := cluster.get_status()["cluster_version"]) != new_version:
@@ -35,16 +37,6 @@ def upgrade_nodes(cluster: SecuredCluster, injector: FaultInjector, binary: Path
         time.sleep(0.2)
     if old_version < new_version:
         check_binary_is_refused(cluster, old_binary, new_version)
-
-
-def enable_erasure_coding(cluster: SecuredCluster, injector: FaultInjector) -> None:
-    """An upgraded cluster keeps three copies until its configuration asks for stripes."""
-    for node_id in cluster.node_binaries:
-        path = cluster.directory / f"nodes/{node_id}/cluster.toml"
-        lines = [line for line in path.read_text().splitlines(keepends=True)
-                 if not line.startswith("erasure_coding")]
-        path.write_text("erasure_coding = true\n" + "".join(lines))
-    injector.inject_fault(injector.kill_all_nodes)
 
 
 def check_binary_is_refused(cluster: SecuredCluster, binary: Path, cluster_version: int) -> None:
