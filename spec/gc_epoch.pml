@@ -3,7 +3,7 @@
 // A fold publishes a root to the object, which may be garbage already. A clone copies that root,
 // and either root may be deleted. Two coordinators begin cycles or resume each other's. The node
 // may restart, and a full device may cost it its saved put marks. Every message can be delayed
-// without limit. Safety: while a root exists, the object is stored. gc_rollback.pml covers
+// without limit. Safety: while a root exists, the object is stored. durable_offsets.pml covers
 // rollbacks.
 //
 // check: pass

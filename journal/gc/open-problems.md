@@ -15,11 +15,10 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.
 - With stripes, a cycle [computes](measurements/collection-with-stripes.md) to 6.4 to 9.9 h, but **to 21 to 25 h, not 12, if every write causes one copy** of a survivor.
 - Four restarts make a cycle of 90 s 1.4 times as long, but [one of 10 s](measurements/collection-with-stripes.md#restarts) up to 4.1 times.
-- A restarted node keeps its locators and history for a cycle if its peers' comparison makes no progress, or if it returns just as the stripes are finished.
+- A restarted node keeps its locators and history for a cycle if it returns just as the stripes are finished.
 - `cluster scrub` looks up every reference inside a cycle, which delays collection by about 14 h at full scale.
 - [Repair](../store/decisions/repair-rate.md#balanced-sources-and-a-window) computes to 4.9 h, without margin, from one run in which fragments of realistic size took only 18 s. On 15 and 16 rented machines
   it sent 51 and 59 MB/s per node, not 75, with p99 at 2.0 and 1.6 times, not 1.25. With three copies it sends 24.
 - A node that restarts with empty devices computes to 120 h, since it alone receives its locators. A join during a repair makes the choice of sources uniform again.
 - An [aged cluster](../store/decisions/compaction.md#where-the-aged-cost-is) costs 1.30 times the CPU of a young one with three copies, and about 1.55 with stripes, not 1.25. With stripes its p99 is about 1.6 times.
-- A restarted node compares the keys of all its fragments, not only the recent ones, so with stripes that cost follows its size. No cycle waits for it.
 - A sender that restarts probes its partitions again from their start. The time left omits the narrowing of stripes, and overestimates fragments until the first is restored.

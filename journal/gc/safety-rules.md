@@ -24,7 +24,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `store.lost_marks_mark_all` | `store`: `SweepsNothingInAnEpochWhosePutMarksAreDamaged` | [resumable-collection](decisions/resumable-collection.md) |
 | | `store.unsaved_marks_remove_file` | `store`: `RemovesTheFileIfAFullDeviceCannotSaveAMark` | [resumable-collection](decisions/resumable-collection.md) |
 | | `store.marks_end_at_damage` | `store`: `DiscardsTheEndMarkersThatFollowDamagedMarks` | [stale mark frames](bugs/stale-mark-frames.md) |
-| A rollback of such marks is repaired or detected before the sweep. | `store.sweep_follows_comparison` | `gc`: `ARestartedNodeSweepsOnlyAfterMergingTheMarksOfItsPeers` | [resumable-collection](decisions/resumable-collection.md) |
+| A rollback of such marks is detected before the sweep. | `store.start_compares_recorded_offsets` | `gc`: `RecordedOffsetRevealsTheLossOfARecentMark` | [durable-offsets](../store/decisions/durable-offsets.md) |
 | | `store.restart_detects_lost_marks` | `gc`: `EtcdRevealsTheLossOfAnOlderMark` | [resumable-collection](decisions/resumable-collection.md) |
 | An unreadable object suspends the cycle. | `gc.abort_on_unreadable_object` | `gc`: `AnyUnreadableObjectAbortsTheWalk` | [garbage-collection](decisions/garbage-collection.md) |
 | A node sweeps only if it has every mark and end marker. | `store.sweep_requires_end_markers` | `store`: `SweepsOnlyWithEveryEndMarker` | [store-packs-and-index](../store/decisions/store-packs-and-index.md) |

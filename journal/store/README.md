@@ -12,6 +12,7 @@ Generated by `scripts/index-journal`.
 | [Compaction by cost and benefit](decisions/compaction.md) | 2027-01-08 | current |
 | [Stripes or copies by default](decisions/default-layout.md) | 2027-01-09 | current |
 | [Direct reads, and scans that bypass the cache](decisions/direct-reads-and-scans.md) | 2027-01-08 | current |
+| [Durable offsets are recorded before each root](decisions/durable-offsets.md) | 2027-01-10 | current |
 | [Reading stripes](decisions/reading-stripes.md) | 2027-01-09 | current |
 | [One record of redundancy](decisions/redundancy-ledger.md) | 2027-01-10 | current |
 | [Repair with a guaranteed rate](decisions/repair-rate.md) | 2027-01-08 | current |
@@ -19,10 +20,10 @@ Generated by `scripts/index-journal`.
 | [Packs, index and sweep of a store node](decisions/store-packs-and-index.md) | 2027-01-08 | current |
 | [Store placement and repair](decisions/store-placement-and-repair.md) | 2027-01-08 | current |
 | [The store's put path and background work](decisions/store-put-path.md) | 2027-01-08 | current |
-| [Every restart of a store node may be a rollback](decisions/store-rollback.md) | 2027-01-08 | current |
 | [The last loss and the leaks of stripes](decisions/stripe-losses-and-leaks.md) | 2027-01-09 | current |
 | [Review of stripes and saved marks](decisions/stripes-review.md) | 2027-01-08 | current |
 | [Erasure-coded stripes](decisions/stripes.md) | 2027-01-08 | current |
+| [Every restart of a store node may be a rollback](decisions/store-rollback.md) | 2027-01-08 | superseded |
 
 ## Measurements
 
@@ -36,9 +37,8 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | open |
-| [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | open |
 | [A node counts a partition from the store nodes as their slowness](bugs/partition-delays-fallback-puts.md) | 2027-01-09 | open |
-| [The health is `ok` after all three holders of an object have lost it](bugs/three-store-rollbacks.md) | 2027-01-09 | open |
+| [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A draining member hid that stripes depended on one failure domain](bugs/draining-member-hides-domain-dependence.md) | 2027-01-09 | fixed |
@@ -81,6 +81,7 @@ Generated by `scripts/index-journal`.
 | [The copy of a skipped disk's entries stayed in one failure domain](bugs/skipped-entries-stay-in-one-domain.md) | 2027-01-09 | fixed |
 | [Stripes depended on a domain that had all nodes but one](bugs/stripes-depend-on-one-failure-domain.md) | 2027-01-09 | fixed |
 | [With failure domains, collection dropped undecodable stripes that had live blocks](bugs/stripes-dropped-with-failure-domains.md) | 2027-01-09 | fixed |
+| [The health is `ok` after all three holders of an object have lost it](bugs/three-store-rollbacks.md) | 2027-01-09 | fixed |
 | [Collection dropped the last fragments of a lost stripe](bugs/undecodable-stripe-dropped.md) | 2027-01-09 | fixed |
 | [A read did not report an unreadable fragment](bugs/unreadable-fragment-unreported.md) | 2027-01-09 | fixed |
 | [One unreadable sector failed every scrub and every start](bugs/unreadable-sector-stops-node.md) | 2027-01-09 | fixed |

@@ -9,7 +9,8 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
   The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](decisions/default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
   but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. That is [the allocator's peak](../testing/bugs/soak-limits.md), not a leak.
-- A put sends look-ups and locators to every node, and a restart lists each of its groups on every node.
+- A put sends look-ups and locators to every node.
+- The recorded offsets of a removed node stay in etcd, at up to 6 KiB for each of its clients, and every store's start reads them.
 - On five nodes, data that compresses 2× is [stored](decisions/small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
   and for unique data are 4.6, not 4, where some batches are coded.
   Every owner keeps filters for locators.

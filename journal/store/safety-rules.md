@@ -17,10 +17,22 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `store.loss_outlives_process` | `store`: `ReportsALossAfterEachRestartUntilItIsConfirmed` | [simulator](../testing/decisions/simulator.md) |
 | | `store.release_follows_loss_report` | `store_cluster`: `FallbackNodeReportsDamageThatItsHandoffFinds` | [simulator](../testing/decisions/simulator.md) |
 | | `store.save_loss_before_publishing` | `store_cluster`: `RestartDoesNotReviveAPublishedLoss` | [simulator](../testing/decisions/simulator.md) |
-| A restart counts as a rollback until the peers have compared their recent puts. | `store.restart_is_compared` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired` | [store-rollback](decisions/store-rollback.md) |
-| | `store.journal_duplicates` | `store_cluster`: `RollbackOfObjectsThatWereOldOnThePeersIsRepaired` | [store-rollback](decisions/store-rollback.md) |
-| | `store.old_put_awaits_published_mark` | `store_cluster`: `RollbackOfThePutsLastCopyIsRepairedHoweverLateItArrived` | [store-rollback](decisions/store-rollback.md) |
-| | `store.repair_awaits_published_mark` | `store_cluster`: `RollbackOfARepairIsRepaired` | [store-rollback](decisions/store-rollback.md) |
+| A root refers to no copy beyond an offset that etcd has, and a starting node compares itself with those. | `store.root_follows_recorded_offsets` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired`; `disk`: `NodeReportsTheRollbackOfAFoldOrACreation` | [durable-offsets](decisions/durable-offsets.md) |
+| | `store.start_compares_recorded_offsets` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired` | [durable-offsets](decisions/durable-offsets.md) |
+| | `store.recorded_offsets_are_merged` | `store_cluster`: `SmallFoldOfTheNextProcessKeepsTheRecordedOffsets` | [durable-offsets](decisions/durable-offsets.md) |
+| | `store.recent_packs_are_complete` | `store_cluster`: `MissingOrShortPackThatNoListNamesIsRefilled` | [durable-offsets](decisions/durable-offsets.md) |
+| Work whose copies a restart may have lost before their recording probes them again. | `store.recording_requires_last_start`, `store.ended_session_repeats_probes` | `store_cluster`: `RollbackBeforeTheRecordingRepeatsThePut` | [durable-offsets](decisions/durable-offsets.md) |
+| | `store.start_supersedes_offsets` | `store_cluster`: `OffsetsAreNotRecordedBehindTheCheckOfAStartingNode` | [durable-offsets](decisions/durable-offsets.md) |
+| | `store.offsets_are_per_process` | `store_cluster`: `LaterWritesAtTheSameOffsetsHideNoRollback` | [durable-offsets](decisions/durable-offsets.md) |
+| | `disk.fold_probes_references_of_other_sessions` | `disk`: `FoldRestoresTheCopiesOfALargeWrite` | [durable-offsets](decisions/durable-offsets.md) |
+| | `disk.unconfirmed_references_are_degraded` | `disk`: `LargeWriteIsDegradedFromARollbackUntilItsFold` | [durable-offsets](decisions/durable-offsets.md) |
+| | `control.orphaned_streams_are_degraded` | `sim`: `HealthIsDegradedUntilTheStreamIsFolded` | [durable-offsets](decisions/durable-offsets.md) |
+| | `disk.fold_reports_lost_blocks` | `disk`: `FoldThatFindsNoCopyOfALargeWriteRequestsACheck` | [durable-offsets](decisions/durable-offsets.md) |
+| A copy replaces another only once etcd has its offset. | `store.repair_awaits_published_mark` | `store_cluster`: `RollbackOfARepairIsRepaired` | [durable-offsets](decisions/durable-offsets.md) |
+| | `stripe.drop_follows_recorded_offsets` | `store_cluster`: `RollbackOfCompactedBlocksIsRepaired` | [durable-offsets](decisions/durable-offsets.md) |
+| | `stripe.drop_follows_published_offset` | `store_cluster`: `RollbackOfAHandoffIsReported` | [durable-offsets](decisions/durable-offsets.md) |
+| The puts of the previous release are as safe during an upgrade. | `store.previous_release_awaits_publication` | `store_cluster`: `RollbackOfItsPutIsRepaired` | [durable-offsets](decisions/durable-offsets.md) |
+| | `store.upgrade_counts_as_loss` | `store_cluster`: `RollbackAtTheUpgradeOfANodeIsRepaired` | [durable-offsets](decisions/durable-offsets.md) |
 | A put relies only on a complete stripe that has its block. | `stripe.id_is_unique` | `store_cluster`: `StripesOfOneSecondHaveDistinctIds` | [stripes](decisions/stripes.md) |
 | | `stripe.duplicate_matches_whole_hash` | `store_cluster`: `BlockWithTheSamePrefixIsNoDuplicate` | [stripes](decisions/stripes.md) |
 | | `stripe.probe_follows_all_acknowledgements` | `store_cluster`: `PutNoticesMemberThatIsWipedBeforeTheOthersHaveFragments` | [stripes](decisions/stripes.md) |

@@ -8,6 +8,8 @@
 #include "control/mount_record.h"
 #include "disk/catalog/catalog.h"
 #include "gc/cycle_record.h"
+#include "meta/cluster/etcd_session.h"
+#include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 #include "store/controller/store_controller.h"
 
@@ -29,9 +31,21 @@ Task<Result<LogRecords>> read_log_records(meta::MetaStore& meta, meta::Revision 
   VARVE_CO_ASSIGN_OR_RETURN(records.log_nodes, co_await log::list_log_node_records(meta, revision));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult streams,
                             co_await meta.list(log::stream_key_prefix, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::ListResult incarnations,
+      co_await meta.list(std::string(meta::incarnation_key_prefix), revision));
+  std::map<std::string, meta::Revision> start_revisions;
+  for (const meta::KeyValue& entry : incarnations.entries)
+    start_revisions[entry.key] = entry.revision;
   for (const meta::KeyValue& entry : streams.entries) {
-    VARVE_CO_ASSIGN_OR_RETURN(records.streams.emplace_back(),
-                              parse_message<log::StreamRecord>(to_bytes(entry.value)));
+    log::StreamRecord& stream = records.streams.emplace_back();
+    VARVE_CO_ASSIGN_OR_RETURN(stream, parse_message<log::StreamRecord>(to_bytes(entry.value)));
+    const std::string key = fmt::format("{}{}", meta::incarnation_key_prefix, stream.node_id());
+    const bool lacks_writer = stream.is_fenced() || entry.revision < start_revisions[key];
+    if (lacks_writer && !stream.has_idle_after_batch() &&
+        !log::list_batch_holders(stream).empty()) {
+      ++records.orphaned_stream_count;
+    }
   }
   co_return records;
 }
@@ -134,8 +148,14 @@ Task<> StatusCollector::probe_log(meta::Revision revision, ClusterObservation& o
 }
 
 Task<> StatusCollector::probe_collection(ClusterObservation& observation) {
-  observation.collection = co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor,
-                                                     gc::read_cycle_record(context_.meta));
+  const auto read_records = [&]() -> Task<Result<gc::GcCycleRecord>> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue lost_block,
+                              co_await context_.meta.get(meta::lost_block_key));
+    observation.lost_block_revision = lost_block.revision;
+    co_return co_await gc::read_cycle_record(context_.meta);
+  };
+  observation.collection =
+      co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor, read_records());
 }
 
 Task<> StatusCollector::probe_catalog(ClusterObservation& observation) {

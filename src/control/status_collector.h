@@ -28,6 +28,8 @@ struct CatalogTotals {
 struct LogRecords {
   std::vector<log::StreamRecord> streams;
   log::LogNodeRecords log_nodes;
+  // They may have unfolded entries, and their writers are fenced or have restarted.
+  size_t orphaned_stream_count = 0;
 };
 
 // What one round of probes found.
@@ -41,6 +43,7 @@ struct ClusterObservation {
   Result<LogRecords> log;
   Status etcd_write_status;  // An error if etcd refuses puts, as it does at its quota.
   Result<gc::GcCycleRecord> collection = gc::GcCycleRecord();
+  meta::Revision lost_block_revision{};  // Of meta::lost_block_key.
 };
 
 // Decides the health, and explains it. It is "ok" only if every node is up and any two could be

@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/parse.h"
+#include "base/safety_rule.h"
 #include "control/status_collector.h"
 #include "gc/damage_report.h"
 #include "gc/gc_protocol.h"
@@ -233,6 +234,11 @@ class StatusBuilder {
     if (!holders.empty()) {
       add_reason(Health::degraded, "log segments on nodes {} have yet to be folded",
                  fmt::join(holders, ", "));
+    } else if (records->orphaned_stream_count > 0 &&
+               is_rule_enforced("control.orphaned_streams_are_degraded")) {
+      // No server can tell whether a rollback has lost copies of their large writes.
+      add_reason(Health::degraded, "{} streams of former owners have yet to be folded",
+                 records->orphaned_stream_count);
     }
   }
 
@@ -245,6 +251,10 @@ class StatusBuilder {
     store::PartitionSet partitions = gc::to_partition_set(record->damage().suspect_partitions());
     if (observation_.store.ok()) {
       partitions |= gc::find_unchecked_losses(observation_.store->ledger, *record);
+    }
+    if (get_value(observation_.lost_block_revision) >
+        record->last_summary().requests().check_revision()) {
+      partitions.set();
     }
     if (!record->damage().disks().empty()) {
       add_reason(Health::degraded, "{}", gc::describe_damage(record->damage()));

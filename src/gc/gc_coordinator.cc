@@ -157,9 +157,7 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto table, co_await read_partition_table(context_.meta));
   const bool collects_stripes = record.open_cycle().is_sweeping() && !table.groups.empty();
   if (!record.open_cycle().has_sweep_summary()) {
-    // Most garbage is in stripes, so restarted nodes sweep while those are collected.
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await mark_and_sweep(writer, status_, [&] { return !collects_stripes; }));
+    VARVE_CO_RETURN_IF_ERROR(co_await mark_and_sweep(writer, status_));
   }
   GcSummary summary = record.open_cycle().sweep_summary();
   if (collects_stripes) {
@@ -203,8 +201,7 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   co_return Status();
 }
 
-Task<Status> GcCoordinator::mark_and_sweep(CycleRecordWriter& writer, GcStatus& status,
-                                           std::function<bool()> awaits_deferred_nodes) {
+Task<Status> GcCoordinator::mark_and_sweep(CycleRecordWriter& writer, GcStatus& status) {
   GcOpenCycle& record = *writer.get_record().mutable_open_cycle();
   GcCycle cycle(context_, store_, options_, writer, status);
   // A failed server delays the first of these, and a failed store node the second.
@@ -214,8 +211,7 @@ Task<Status> GcCoordinator::mark_and_sweep(CycleRecordWriter& writer, GcStatus& 
   for (const Status& result : co_await wait_for_all(std::move(steps)))
     VARVE_CO_RETURN_IF_ERROR(result);
   VARVE_CO_RETURN_IF_ERROR(co_await cycle.complete_marks());
-  if (record.is_sweeping())
-    VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes(std::move(awaits_deferred_nodes)));
+  if (record.is_sweeping()) VARVE_CO_RETURN_IF_ERROR(co_await cycle.sweep_nodes());
   const GcSummary& summary = cycle.get_summary();
   // A node that had swept may be down now.
   if (summary.swept_node_count() < record.sweep_summary().swept_node_count()) co_return Status();
@@ -239,13 +235,8 @@ Task<> GcCoordinator::sweep_deferred_nodes(CycleRecordWriter& writer, const bool
     }
     ++attempt_count;
     GcStatus status;
-    // Only the first attempt may delay the next cycle.
-    const auto awaits_nodes = [&] {
-      return !is_cycle_over ||
-             (attempt_count == 1 && !writer.get_record().open_cycle().ends_early());
-    };
     // The summary already warns of these nodes.
-    (co_await mark_and_sweep(writer, status, awaits_nodes)).IgnoreError();
+    (co_await mark_and_sweep(writer, status)).IgnoreError();
   }
 }
 

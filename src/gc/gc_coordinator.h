@@ -44,8 +44,7 @@ class GcCoordinator {
                            bool needs_narrowing);
   Task<Status> finish_cycle(CycleRecordWriter& writer);
   // Marks and sweeps on the nodes that have not done so, and saves the cycle's sweep_summary.
-  Task<Status> mark_and_sweep(CycleRecordWriter& writer, GcStatus& status,
-                              std::function<bool()> awaits_deferred_nodes);
+  Task<Status> mark_and_sweep(CycleRecordWriter& writer, GcStatus& status);
   // Repeats that for the nodes that have returned, until is_cycle_over.
   Task<> sweep_deferred_nodes(CycleRecordWriter& writer, const bool& is_cycle_over,
                               Condition& has_changed);

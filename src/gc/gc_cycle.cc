@@ -78,7 +78,7 @@ Task<Status> GcCycle::complete_marks() {
   co_return co_await nodes_.run_on_nodes(complete_on_node);
 }
 
-Task<Status> GcCycle::sweep_nodes(std::function<bool()> awaits_deferred_nodes) {
+Task<Status> GcCycle::sweep_nodes() {
   status_.set_phase(GcPhase::sweeping, context_.runtime.get_monotonic_time());
   GcJobRequest request;
   request.set_epoch(summary_.epoch());
@@ -87,37 +87,21 @@ Task<Status> GcCycle::sweep_nodes(std::function<bool()> awaits_deferred_nodes) {
   VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet pending_partitions,
                             co_await list_pending_partitions(context_.meta));
   std::map<NodeId, GcSweepResponse> responses;
-  // The fewest partitions that each node has deferred, and when it first reported that count.
-  std::map<NodeId, std::pair<uint32_t, MonotonicTime>> deferrals;
   const auto sweep_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await context_.rpc.call_with_message<GcSweepResponse>(
             std::move(address), sweep_method, request, options_.request_timeout));
     if (response.is_finished()) responses[id] = response;
-    if (response.deferred_partition_count() == 0) co_return response.is_finished();
-    const std::pair report(response.deferred_partition_count(),
-                           context_.runtime.get_monotonic_time());
-    auto& deferral = deferrals.try_emplace(id, report).first->second;
-    deferral = std::min(deferral, report);
-    if (!awaits_deferred_nodes() || nodes_.has_timed_out(id, deferral.second)) co_return true;
-    co_await sleep_for(options_.retry_delay);
-    co_return false;
+    co_return response.is_finished();
   };
   VARVE_CO_RETURN_IF_ERROR(co_await nodes_.run_on_nodes(sweep_node));
 
   store::PartitionSet swept_partitions, readable_partitions;
   store::PartitionSet intact_partitions = to_partition_set(cycle_.checked_partitions());
   for (const auto& [id, response] : responses) {
-    if (response.deferred_partition_count() == 0) {
-      summary_.add_swept_node_ids(get_value(id));
-      summary_.set_swept_node_count(summary_.swept_node_count() + 1);
-    } else {
-      summary_.add_warnings(
-          fmt::format("node {} has restarted, and kept the garbage of partition_count={} that "
-                      "await the marks of its peers",
-                      id, response.deferred_partition_count()));
-    }
+    summary_.add_swept_node_ids(get_value(id));
+    summary_.set_swept_node_count(summary_.swept_node_count() + 1);
     // The warning also repeats the cycle, which reports the loss once those nodes are removed.
     if (response.undecodable_block_count() > 0) {
       summary_.add_warnings(

@@ -19,8 +19,7 @@ class GcCycle {
   Task<Status> mark_objects();
   // Lets the nodes use their marks. Precondition: the logs are marked too.
   Task<Status> complete_marks();
-  // A restarted node defers its sweep until it has the marks of its peers.
-  Task<Status> sweep_nodes(std::function<bool()> awaits_deferred_nodes);
+  Task<Status> sweep_nodes();
   // Follows the sweep.
   Task<Status> collect_stripes();
   const GcSummary& get_summary() const { return summary_; }

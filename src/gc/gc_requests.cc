@@ -3,6 +3,7 @@
 #include "gc/cycle_nodes.h"
 #include "gc/cycle_record.h"
 #include "gc/gc_protocol.h"
+#include "meta/gc_epoch.h"
 #include "meta/prefix_watcher.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
@@ -51,13 +52,14 @@ std::string get_request_key(RequestKind kind) {
 }
 
 GcRequests parse_requests(const std::vector<meta::KeyValue>& entries) {
-  const auto find_revision = [&](RequestKind kind) {
-    const auto entry = std::ranges::find(entries, get_request_key(kind), &meta::KeyValue::key);
+  const auto find_revision = [&](std::string_view key) {
+    const auto entry = std::ranges::find(entries, key, &meta::KeyValue::key);
     return entry == entries.end() ? 0 : get_value(entry->revision);
   };
   GcRequests requests;
-  requests.set_collection_revision(find_revision(RequestKind::collection));
-  requests.set_check_revision(find_revision(RequestKind::check));
+  requests.set_collection_revision(find_revision(get_request_key(RequestKind::collection)));
+  requests.set_check_revision(std::max(find_revision(get_request_key(RequestKind::check)),
+                                       find_revision(meta::lost_block_key)));
   return requests;
 }
 

@@ -150,10 +150,7 @@ Task<Result<GcEmpty>> GcService::complete_marks(GcCompletion completion) {
 }
 
 Task<Result<GcSweepResponse>> GcService::poll_sweep(GcJobRequest request) {
-  VARVE_CO_ASSIGN_OR_RETURN(GcSweepResponse response,
-                            co_await sweep_job_.poll(request.epoch(), sweep_store(request)));
-  if (response.deferred_partition_count() > 0) sweep_job_.forget_result();
-  co_return response;
+  return sweep_job_.poll(request.epoch(), sweep_store(request));
 }
 
 Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest request) {
@@ -161,10 +158,14 @@ Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest re
                             co_await stripe_job_.poll(request.epoch(), collect_stripes(request)));
   if (stripe_progress_.epoch == GcEpoch{request.epoch()})
     response.set_cursor(stripe_progress_.cursor);
+  if (sampled_epoch_ != GcEpoch{request.epoch()} || !local_store_.get_usage().is_nearly_full) {
+    co_return response;
+  }
   const store::TableVersion version = store_node_.get_stripe_node().placement.get_table()->version;
-  response.set_is_overdue(sampled_epoch_ == GcEpoch{request.epoch()} &&
-                          local_store_.get_usage().is_nearly_full &&
-                          get_value(version) > request.table_version());
+  const Result<meta::KeyValue> last_start = co_await context_.meta.get(store::last_start_key);
+  const bool has_node_restarted =
+      last_start.ok() && std::cmp_greater(get_value(last_start->revision), request.epoch());
+  response.set_is_overdue(has_node_restarted || get_value(version) > request.table_version());
   co_return response;
 }
 
@@ -234,14 +235,11 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
     VARVE_CO_RETURN_IF_ERROR(co_await scrubber.scrub_locators());
     locator_check_ = {epoch, inconclusive_count};
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const store::PartitionSet deferred_partitions,
-                            co_await store_node_.list_unmerged_partitions(epoch));
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   FilterFetcher fetcher(context_, store_node_.get_stripe_node().placement.get_table(), epoch);
   const auto fetch_peer_filters = std::bind_front(&FilterFetcher::fetch_peer_filters, &fetcher);
-  VARVE_CO_ASSIGN_OR_RETURN(
-      store::SweepResult result,
-      co_await local_store_.sweep(epoch, deferred_partitions, fetch_peer_filters));
+  VARVE_CO_ASSIGN_OR_RETURN(store::SweepResult result,
+                            co_await local_store_.sweep(epoch, fetch_peer_filters));
   local_store_.request_cleanup();
   GcSweepResponse response;
   response.set_undecodable_block_count(co_await store_node_.check_swept_locators(
@@ -256,12 +254,9 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   response.set_deleted_bytes(result.deleted_bytes);
   *response.mutable_swept_partitions() = to_partition_list(result.swept_partitions);
   *response.mutable_intact_partitions() = to_partition_list(result.intact_partitions);
-  response.set_deferred_partition_count((deferred_partitions & ~result.swept_partitions).count());
-  if (response.deferred_partition_count() == 0) {
-    spdlog::info("gc sweep ended gc_epoch={} retained={} deleted={} duration_ms={}", epoch,
-                 result.retained_count, result.deleted_count,
-                 (context_.runtime.get_monotonic_time() - start_time) / 1ms);
-  }
+  spdlog::info("gc sweep ended gc_epoch={} retained={} deleted={} duration_ms={}", epoch,
+               result.retained_count, result.deleted_count,
+               (context_.runtime.get_monotonic_time() - start_time) / 1ms);
   co_return response;
 }
 

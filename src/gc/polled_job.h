@@ -33,9 +33,6 @@ class PolledJob {
     co_return *result_;
   }
 
-  // The next poll starts the finished job again.
-  void forget_result() { id_.reset(); }
-
  private:
   Task<> run_task(Task<Result<Response>> task) {
     result_ = co_await task;

@@ -46,6 +46,7 @@ Task<Status> ReferenceChecker::search_all_nodes(Hash hash) {
   // retain stores the object again if this node's cache has its last copy.
   if (is_damage(status) && scope_.store.find_cached(hash) &&
       (co_await scope_.store.retain(hashes, scope_.epoch)).ok()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await scope_.store.record_durable_offsets());
     status = (co_await scope_.store.get_many(hashes, store::CachePolicy::verify)).status();
   }
   if (!is_damage(status)) co_return status;

@@ -243,6 +243,9 @@ Task<disk::DiskService::Thread> Node::open_store_client(NodeLoop& loop, NodeLoop
   }
   store::StoreClientOptions options = options_.store_client;
   if (upload_loop == nullptr) options.read_priority = Priority::fold;
+  for (uint32_t index = 0; index < upload_loops_.size(); ++index) {
+    if (&upload_loops_[index] == &loop) options.client_index = index + 1;
+  }
   store::StoreClient& store = loop.create_store_client(context, object_cache_, options);
   if (upload_loop == nullptr) store.open_connections();
   if (store_loop_ && upload_loop != nullptr)

@@ -57,9 +57,6 @@ struct LocalStoreOptions {
   // The pages of each run that one step of a listing or a sweep reads.
   uint32_t index_scan_page_count = 16;
 
-  // The put journal starts a file at this interval, and keeps 64 of them.
-  Duration journal_rotation_interval = 10s;
-
   // The share of the pack bytes that a compaction leaves as garbage. At 30% it copies a written
   // block about 0.6 times, and at 5% three to five times; see
   // journal/store/decisions/compaction.md.

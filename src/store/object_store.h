@@ -35,6 +35,11 @@ std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
 // verify is like bypass, but ignores cached objects, so that its success shows a stored copy.
 enum class CachePolicy { retain, prefetch, bypass, scan, verify };
 
+// Names a period of one client's puts and retains. It ends when a store node may have lost one of
+// their copies in a rollback that etcd does not reveal. Random, from one to max_put_session.
+enum class PutSession : uint64_t {};
+inline constexpr uint64_t max_put_session = (uint64_t{1} << 56) - 1;
+
 struct ScannedBlocks {
   std::vector<Buffer> contents;       // Slices of larger allocations.
   std::shared_ptr<void> reservation;  // Accounts for their memory.
@@ -53,6 +58,16 @@ class ObjectStore {
                            GcEpoch gc_epoch, Priority priority) = 0;
   // Like put, without the contents: returns kNotFound unless three nodes hold each object.
   virtual Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) = 0;
+  // Read it before the first put or retain of some work.
+  virtual PutSession get_put_session() const = 0;
+  // Records in etcd how far each node had written at its responses to this client, waiting through
+  // an outage. A node that loses the objects of a finished put or retain then reports that,
+  // provided that the call began in the returned session. Await this before anything durable refers
+  // to them, or another copy is dropped in their favour.
+  virtual Task<Result<PutSession>> record_durable_offsets() = 0;
+  // Returns the session, after ending it if a node has restarted without unrecorded copies. It
+  // reads etcd only while there are such copies, and the result is a hint.
+  virtual Task<Result<PutSession>> check_put_session() = 0;
   // Returns the verified contents, in order; the zero Hash yields the all-zero block. Returns
   // kNotFound if every node that is not removed lacks an object, and otherwise kUnavailable.
   virtual Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
@@ -71,7 +86,7 @@ class ObjectStore {
   // Returns the contents if that takes no I/O.
   virtual std::optional<Buffer> find_cached(const Hash& hash) = 0;
   // A hint that a recent put of this node had a block that was already stored. It is false in a
-  // cluster without stripe groups, and therefore below cluster version 2.
+  // cluster without stripe groups.
   virtual bool is_recent_duplicate(const Hash& hash) const = 0;
   // True while servers must refuse new writes, so that the reserve remains for folding the
   // acknowledged ones. It follows the nodes' free space even while nothing is put.

@@ -59,6 +59,9 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
          seen.nodes[id].clear_log_address();
        },
        "degraded", "on nodes 2"},
+      {[](auto& seen) { seen.log->orphaned_stream_count = 1; }, "degraded", "former owners"},
+      {[](auto& seen) { seen.lost_block_revision = meta::Revision{1}; }, "degraded",
+       "await a check of references"},
       {[&](auto& seen) { seen.nodes[id].clear_store_address(); }, "degraded", "4 store nodes"},
       {[](auto& seen) {
          for (const uint32_t number : {1, 2, 3}) seen.nodes[NodeId{number}].clear_server_address();

@@ -103,6 +103,7 @@ Task<Result<disk::DiskRoots>> GcCluster::list_roots(meta::Revision revision) {
 }
 
 Task<Status> GcCluster::publish_head(size_t disk_id, Hash head_hash, store::ObjectWriter& writer) {
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
   const std::string key = get_head_key(disk_id);
   meta::Transaction transaction;
   transaction.put(key, get_etcd().get_store().get(key).revision, serialize_hash(head_hash));

@@ -108,7 +108,7 @@ TEST(GcFalsePositiveTest, ScrubDuringASweepRestoresNothing) {
       if (id == NodeId{2}) co_await sleep_for(10s);
       co_return store::PeerFilters(store::partition_count);
     };
-    cluster.start_call(cluster.find_store(id)->sweep(epoch, {}, delay_sweep),
+    cluster.start_call(cluster.find_store(id)->sweep(epoch, delay_sweep),
                        &cluster.get_store_node(id));
   }
   cluster.run_for(1s);
@@ -118,7 +118,7 @@ TEST(GcFalsePositiveTest, ScrubDuringASweepRestoresNothing) {
   EXPECT_EQ(cluster.count_all_copies(), 0);
 }
 
-// A deferred sweep checks its sample of locators after the collection has dropped their stripe.
+// A late sweep checks its sample of locators after the collection has dropped their stripe.
 TEST(GcFalsePositiveTest, LocatorsOfACollectedStripeAreNoLoss) {
   for (const bool is_live : {false, true}) {
     GcCluster cluster(1, GcCluster::get_test_options(), store::BlockLayout::stripes);

@@ -31,8 +31,8 @@ struct RollbackScenario : GcCluster {
   simulator::SimulatedDisk::Snapshot snapshot;
 };
 
-TEST(GcRollbackTest, ARestartedNodeSweepsOnlyAfterMergingTheMarksOfItsPeers) {
-  expect_rule_is_necessary("store.sweep_follows_comparison", "no responsive store node has",
+TEST(GcRollbackTest, RecordedOffsetRevealsTheLossOfARecentMark) {
+  expect_rule_is_necessary("store.start_compares_recorded_offsets", "no responsive store node has",
                            []() -> Status {
                              RollbackScenario scenario;
                              for (const size_t index : {1, 2})
@@ -45,18 +45,29 @@ TEST(GcRollbackTest, ARestartedNodeSweepsOnlyAfterMergingTheMarksOfItsPeers) {
                            });
 }
 
-TEST(GcRollbackTest, PeersRestoreARecentMark) {
+TEST(GcRollbackTest, IntactNodeSweepsAfterARestartWithoutItsPeers) {
+  RollbackScenario scenario;
+  for (const size_t index : {1, 2}) scenario.get_store_host(scenario.owners[index]).kill();
+  scenario.snapshot = scenario.get_store_host(scenario.owners[0]).get_disk().take_snapshot();
+  ASSERT_OK(scenario.roll_back_and_sweep());
+  EXPECT_EQ(scenario.read_record().last_summary().swept_node_count(), 3);
+  EXPECT_OK(scenario.read_and_compare(scenario.objects));
+}
+
+TEST(GcRollbackTest, NodeThatHasLostARecentMarkKeepsItsGarbageForOneCycle) {
   RollbackScenario scenario;
   ASSERT_OK(scenario.roll_back_and_sweep());
-  EXPECT_EQ(scenario.read_record().last_summary().swept_node_count(), 5);
+  EXPECT_EQ(scenario.read_record().last_summary().swept_node_count(), 4);
   EXPECT_OK(scenario.check_copy_counts(scenario.objects, 3, 3));
+  ASSERT_OK(scenario.call(scenario.get_coordinator().run_cycles({}, true)));
+  EXPECT_OK(scenario.check_copy_counts(scenario.objects, 0, 0));
 }
 
 TEST(GcRollbackTest, EtcdRevealsTheLossOfAnOlderMark) {
   expect_rule_is_necessary("store.restart_detects_lost_marks", "copy_count=2", []() -> Status {
     RollbackScenario scenario;
     const GcEpoch epoch{scenario.read_record().open_cycle().summary().epoch()};
-    // Probes of other objects advance the start of the comparison, but not the write mark.
+    // Probes of other objects make the node publish its position, and append no object.
     for (uint64_t remainder = 0; remainder < 8; ++remainder) {
       std::vector<Hash> hashes;
       for (const auto& [block, hash] : scenario.disks.at(0)->get_state(SequenceNumber{1}).blocks) {

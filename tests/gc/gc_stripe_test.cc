@@ -8,6 +8,7 @@
 #include "store/object_encoding.h"
 #include "store/protocol/stripe_format.h"
 #include "store/stripe/stripe_collector.h"
+#include "store/stripe/stripe_node.h"
 #include "support/known_failure.h"
 #include "support/status_matchers.h"
 
@@ -147,7 +148,7 @@ TEST(GcStripeTest, BlocksAreReadableWhenTheirFragmentsReturnAfterCyclesHaveRepor
   EXPECT_EQ(cluster.read_record().damage().disks_size(), 0);
 }
 
-// Takes the fragments of absent_indexes from their holders, which notice that at a restart, and
+// Takes the fragments of absent_indexes from their holders, which notice that and restart, and
 // runs cycles. Only the first fragment returns, so the stripe needs both that were left.
 Status read_after_partial_return(const std::array<store::FragmentIndex, 3>& absent_indexes,
                                  bool removes_last_holder) {
@@ -163,6 +164,12 @@ Status read_after_partial_return(const std::array<store::FragmentIndex, 3>& abse
     VARVE_RETURN_IF_ERROR(cluster.run(node.call(store.drop({key}, store.get_epoch()))));
     VARVE_RETURN_IF_ERROR(cluster.run(node.call(store.save_deletion_marks())));
   }
+  for (const store::FragmentIndex index : absent_indexes) {
+    cluster.find_store_role(members[index])
+        ->get_stripe_node()
+        .repairer.invalidate_group(id.group_index);
+  }
+  cluster.run_for(5s);
   for (const store::FragmentIndex index : absent_indexes)
     cluster.get_store_host(members[index]).kill();
   for (const store::FragmentIndex index : absent_indexes) {
@@ -459,7 +466,13 @@ void collect_during_outages(size_t down_count, size_t& fragment_count) {
   StripedGcCluster cluster;
   ASSERT_EQ(cluster.count_fragments(), 5);
   ASSERT_OK(cluster.call(cluster.delete_disk(1)));
-  const std::vector<NodeId> ids = cluster.get_store_ids();
+  std::vector<NodeId> ids = cluster.get_store_ids();
+  // The leader of the stripe's group is the last to be down, since no other node collects that.
+  const auto is_leader = [&](NodeId id) {
+    return std::ranges::count(store::list_led_groups(cluster.read_table(), id),
+                              cluster.locator.fragment_id.stripe_id.group_index) > 0;
+  };
+  std::ranges::rotate(ids, std::ranges::find_if(ids, is_leader) + 1);
   for (const NodeId id : std::span(ids).first(down_count)) cluster.get_store_host(id).kill();
   const auto run_three_cycles = [&]() -> Task<Status> {
     for (int count = 0; count < 3; ++count)
@@ -524,7 +537,7 @@ TEST(GcStripeTest, DeadStripeIsDroppedWhileTheLeaderOfItsGroupIsDown) {
                        [] { return collect_without_member(/*is_leader=*/true); });
 }
 
-TEST(GcStripeTest, StripesAreCollectedBeforeARestartedNodeSweepsInTheSameCycle) {
+TEST(GcStripeTest, RestartedNodeSweepsAtOnceAndItsCompactionKeepsNoStripe) {
   GcOptions options = GcCluster::get_test_options();
   options.min_node_timeout = 1min;
   StripedGcCluster cluster(options);
@@ -544,8 +557,7 @@ TEST(GcStripeTest, StripesAreCollectedBeforeARestartedNodeSweepsInTheSameCycle) 
   has_restarted = true;
   // The collection of stripes begins when this summary is saved.
   while (!cluster.read_record().open_cycle().has_sweep_summary()) cluster.run_for(100us);
-  EXPECT_EQ(cluster.read_record().open_cycle().sweep_summary().swept_node_count(), 4);
-  EXPECT_THAT(cluster.list_keys(id), testing::SizeIs(1));
+  EXPECT_EQ(cluster.read_record().open_cycle().sweep_summary().swept_node_count(), 5);
 
   ASSERT_TRUE(cluster.wait_for_cycle_after(first_epoch));
   const GcCycleRecord record = cluster.read_record();

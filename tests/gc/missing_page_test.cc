@@ -320,27 +320,28 @@ TEST(ThreeRollbacksTest, StatusShowsThreeLossesOfAStripeGroupBeforeACycle) {
   EXPECT_THAT(cluster.read_status().ledger.groups, testing::IsEmpty());
 }
 
-// Nobody holds evidence of the puts that followed the published write marks.
+// The rollbacks end after the offsets that the nodes have published themselves.
 TEST(ThreeRollbacksTest, StatusShowsTheLossBeforeACycle) {
-  expect_known_failure("no loss is reported", []() -> Status {
-    GcCluster cluster;
-    std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
-    for (const NodeId id : {NodeId{2}, NodeId{3}, NodeId{4}}) {
-      snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
-    }
-    cluster.add_full_disk(200);
-    for (const auto& [id, snapshot] : snapshots) {
-      cluster.get_store_host(id).cut_power();
-      cluster.get_store_host(id).get_disk().roll_back(snapshot);
-    }
-    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
-    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-    if (!absl::IsNotFound(cluster.verify_all_disks()))
-      return absl::InternalError("nothing is lost");
-    const GcDamageReport damage = cluster.read_record().damage();
-    const bool is_reported = !damage.disks().empty() || !damage.suspect_partitions().empty();
-    return is_reported ? Status() : absl::DataLossError("no loss is reported after the repair");
-  });
+  expect_rule_is_necessary(
+      "store.root_follows_recorded_offsets", "no loss is reported", []() -> Status {
+        GcCluster cluster;
+        std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots;
+        for (const NodeId id : {NodeId{2}, NodeId{3}, NodeId{4}}) {
+          snapshots[id] = cluster.get_store_host(id).get_disk().take_snapshot();
+        }
+        cluster.add_full_disk(200);
+        for (const auto& [id, snapshot] : snapshots) {
+          cluster.get_store_host(id).cut_power();
+          cluster.get_store_host(id).get_disk().roll_back(snapshot);
+        }
+        VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+        VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+        if (!absl::IsNotFound(cluster.verify_all_disks()))
+          return absl::InternalError("nothing is lost");
+        const bool is_reported =
+            find_unchecked_losses(cluster.read_status().ledger, cluster.read_record()).any();
+        return is_reported ? Status() : absl::DataLossError("no loss is reported after the repair");
+      });
 }
 
 }  // namespace

@@ -28,8 +28,7 @@ void draw_store_options(simulator::Random& random, store::StoreNodeOptions& stor
   local.index_shard_count = random.draw_one_of({1, 2});
   local.index_cache_bytes = draw_kibibytes(random, {16, 1024});
   local.cleanup_delay = random.draw_one_of<Duration>({100ms, 3s});
-  store.write_mark_interval = local.journal_rotation_interval =
-      random.draw_one_of<Duration>({1s, 10s});
+  store.write_mark_interval = random.draw_one_of<Duration>({1s, 10s});
   store.repair_step_hash_count = random.draw_one_of({128, 65536});
   store.repair_batch_hash_count = random.draw_one_of({8, 256});
 }

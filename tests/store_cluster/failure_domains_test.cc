@@ -170,30 +170,26 @@ TEST(StoreFailureDomainsTest, CancelledDrainInAFullDomainLeavesNoGroupDependentO
 }
 
 TEST(StoreFailureDomainsTest, RestartBesideAFullSingleNodeLeavesNoPartitionUnderReplicated) {
-  expect_known_failure("partitions stay under-replicated", [] {
-    StoreCluster cluster;
-    const std::vector<NodeId> ids = cluster.get_store_ids();
-    for (const NodeId id : ids) {
-      cluster.get_store_node(id).update_record(
-          [name = id == ids.back() ? "b" : "a"](meta::NodeRecord& record) {
-            record.set_failure_domain(name);
-          });
-    }
-    cluster.run_for(10s);
-    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-    auto& disk = cluster.get_store_host(ids.back()).get_disk();
-    disk.get_options().capacity_bytes = disk.get_used_bytes();
-    cluster.run_for(10s);
-    const StoreCluster::Objects objects = cluster.create_objects(20);
-    VARVE_RETURN_IF_ERROR(cluster.put(objects));
-    cluster.get_store_host(ids.front()).kill();
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(ids.front()));
-    cluster.run_for(2min);
-    VARVE_RETURN_IF_ERROR(cluster.check_copy_counts(objects, copy_count, ids.size()));
-    const uint32_t count = cluster.read_status().under_replicated_partition_count;
-    if (count == 0) return Status();
-    return make_error(StatusCode::kUnavailable, "{} partitions stay under-replicated", count);
-  });
+  StoreCluster cluster;
+  const std::vector<NodeId> ids = cluster.get_store_ids();
+  for (const NodeId id : ids) {
+    cluster.get_store_node(id).update_record(
+        [name = id == ids.back() ? "b" : "a"](meta::NodeRecord& record) {
+          record.set_failure_domain(name);
+        });
+  }
+  cluster.run_for(10s);
+  ASSERT_OK(cluster.wait_until_repaired());
+  auto& disk = cluster.get_store_host(ids.back()).get_disk();
+  disk.get_options().capacity_bytes = disk.get_used_bytes();
+  cluster.run_for(10s);
+  const StoreCluster::Objects objects = cluster.create_objects(20);
+  ASSERT_OK(cluster.put(objects));
+  cluster.get_store_host(ids.front()).kill();
+  ASSERT_OK(cluster.restart_node(ids.front()));
+  cluster.run_for(2min);
+  EXPECT_OK(cluster.check_copy_counts(objects, copy_count, ids.size()));
+  EXPECT_EQ(cluster.read_status().under_replicated_partition_count, 0);
 }
 
 }  // namespace

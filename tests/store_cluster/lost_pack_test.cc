@@ -21,7 +21,7 @@ class LostPackTest : public testing::Test {
       objects_.insert(objects_.end(), batch.begin(), batch.end());
     }
   }
-  // Takes the earlier puts out of the range that the peers compare after a restart.
+  // Lets the node publish a pack list that has the earlier puts.
   void age_earlier_puts() {
     for (int count = 0; count < 12; ++count) {
       ASSERT_OK(cluster_.put(cluster_.create_objects(1)));
@@ -64,6 +64,30 @@ class LostPackTest : public testing::Test {
 TEST_F(LostPackTest, MissingPackIsRefilled) {
   remove_file(stop_with_closed_pack());
   EXPECT_OK(restart_and_check_repair());
+}
+
+// The rollback of one of several devices has this effect.
+TEST(RecentPackTest, MissingOrShortPackThatNoListNamesIsRefilled) {
+  for (const bool is_missing : {false, true}) {
+    expect_rule_is_necessary("store.recent_packs_are_complete", "copy_count=2", [&]() -> Status {
+      StoreCluster cluster({.store_node_count = 3, .node = {.write_mark_interval = 1h}});
+      simulator::Host& host = cluster.get_store_host(victim_id);
+      StoreCluster::Objects objects;
+      while (host.get_disk().list_files("pack-").size() < 3) {
+        const StoreCluster::Objects batch = cluster.create_objects(20);
+        VARVE_RETURN_IF_ERROR(cluster.put(batch));
+        objects.insert(objects.end(), batch.begin(), batch.end());
+      }
+      host.cut_power();
+      simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+      const std::string path = host.get_disk().list_files("pack-").at(1);
+      if (is_missing) snapshot.files.erase(path);
+      if (!is_missing) snapshot.files.at(path) = {};
+      host.get_disk().roll_back(snapshot);
+      VARVE_RETURN_IF_ERROR(cluster.restart_node(victim_id));
+      return cluster.check_repair(objects);
+    });
+  }
 }
 
 TEST_F(LostPackTest, PackThatIsMissingWithTheListIsRefilled) {
@@ -118,12 +142,9 @@ TEST_F(LostPackTest, ReturnToADirectoryWithNewerPacksIsRefilled) {
   EXPECT_OK(restart_and_check_repair());
 }
 
-// No peer has a record of a recent put of these objects.
 TEST_F(LostPackTest, DamageInsideTheLastExtentIsNoTornWrite) {
   put_objects(20);
-  age_earlier_puts();
-  ASSERT_OK(cluster_.wipe_and_restart_node(victim_id));
-  ASSERT_OK(cluster_.check_repair(objects_));
+  cluster_.run_for(1min);  // The node publishes a pack list with that extent.
   host_.cut_power();
   simulator::FileContents& contents = disk_.get_contents(disk_.list_files("pack-").back());
   const Buffer bytes = contents.read(0, contents.get_size());

@@ -104,6 +104,11 @@ StoreCluster::Objects StoreCluster::create_objects(size_t count) {
 }
 
 Status StoreCluster::put(const Objects& objects, GcEpoch epoch) {
+  VARVE_RETURN_IF_ERROR(put_without_recording(objects, epoch));
+  return call(client_->record_durable_offsets()).status();
+}
+
+Status StoreCluster::put_without_recording(const Objects& objects, GcEpoch epoch) {
   return call(client_->put(objects, ObjectClass::block, epoch, Priority::fold));
 }
 

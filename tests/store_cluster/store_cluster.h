@@ -66,7 +66,9 @@ class StoreCluster : public SimulatedCluster {
   }
   // Returns new blocks, about half of them compressible.
   Objects create_objects(size_t count);
+  // Like a fold, it records the durable offsets afterwards.
   Status put(const Objects& objects, GcEpoch epoch = {});
+  Status put_without_recording(const Objects& objects, GcEpoch epoch = {});
   // Fails unless the client reads the right contents of every object, bypassing its cache.
   Status read_and_compare(const Objects& objects);
   // Fails unless every object is on min_count to max_count running nodes.

@@ -1,5 +1,6 @@
 // Puts, gets and garbage collection under random faults. VARVE_SEED_COUNT sets the number of seeds.
 
+#include "store/client/object_writer.h"
 #include "store_cluster/stripe_cluster.h"
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
@@ -48,18 +49,21 @@ class FaultScenario {
  private:
   static constexpr bool has_stripes = std::is_same_v<Cluster, StripeCluster>;
 
-  // Like a fold, it publishes objects only under the epoch for which they are marked.
+  // Like a fold, it publishes objects only under the epoch for which they are marked, and once
+  // their offsets are recorded.
   Task<> write_continuously() {
     while (true) {
       StoreCluster::Objects objects = cluster_.create_objects(random_.draw_between(1, 8));
       // Contents that are written again just as they are collected.
       if (!dead_objects_.empty()) objects.push_back(random_.draw_element(dead_objects_));
-      GcEpoch epoch = epoch_;
-      Status status =
-          co_await cluster_.get_client().put(objects, ObjectClass::block, epoch, Priority::fold);
-      while (status.ok() && epoch != epoch_) {
-        epoch = epoch_;
-        status = co_await cluster_.get_client().retain(collect_hashes(objects), epoch);
+      ObjectWriter writer(cluster_.get_client(), epoch_);
+      writer.add_stored_objects(collect_hashes(objects));
+      Status status = co_await cluster_.get_client().put(objects, ObjectClass::block,
+                                                         writer.get_gc_epoch(), Priority::fold);
+      while (status.ok()) {
+        status = co_await writer.prepare_publication();
+        if (!status.ok() || writer.get_gc_epoch() == epoch_) break;
+        status = co_await writer.renew(epoch_);
       }
       auto& list = status.ok() && random_.draw_bool(0.7) ? live_objects_ : dead_objects_;
       list.insert(list.end(), objects.begin(), objects.end());

@@ -1,35 +1,54 @@
-// Any restart of a store node may be a rollback that its write mark in etcd does not reveal.
+// A store node is rolled back to a point after the durable offset that it has published itself.
+
+#include "runtime/combinators.h"
+#include "store/client/object_writer.h"
+#include "store/placement/partition_inventory.h"
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
 namespace {
 
+constexpr NodeId victim_id{2};
+
+StoreClusterOptions without_periodic_publications(StoreClusterOptions options) {
+  options.node.write_mark_interval = 1h;
+  return options;
+}
+
 class RollbackScenario {
  public:
-  explicit RollbackScenario(StoreClusterOptions options = {}) : cluster(std::move(options)) {}
-
-  // Keeps every node writing until the earlier puts are no longer recent.
-  Status age_earlier_puts() {
-    for (int count = 0; count < 12; ++count) {
-      VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(10)));
-      cluster.run_for(5s);
-    }
-    return {};
+  explicit RollbackScenario(StoreClusterOptions options = {})
+      : cluster(without_periodic_publications(std::move(options))) {
+    // The client has then checked the offsets of every node once.
+    EXPECT_OK(cluster.put(cluster.create_objects(50)));
   }
 
   void take_snapshot(NodeId id) {
     snapshots_[id] = cluster.get_store_host(id).get_disk().take_snapshot();
   }
 
-  // Restarts every node, so that only their disks remember the recent puts.
-  Status roll_back() {
+  void stop_and_roll_back() {
     for (const NodeId id : cluster.get_store_ids()) cluster.get_store_host(id).cut_power();
     for (const auto& [id, snapshot] : snapshots_) {
       cluster.get_store_host(id).get_disk().roll_back(snapshot);
     }
+  }
+
+  // Restarts every node, so that only their disks remember the recent puts.
+  Status roll_back() {
+    stop_and_roll_back();
     return cluster.run(cluster.start_stopped_nodes());
   }
+
+  // Puts new objects through writer, and records no offsets.
+  Result<StoreCluster::Objects> flush_objects() {
+    StoreCluster::Objects objects = cluster.create_objects(20);
+    VARVE_RETURN_IF_ERROR(cluster.put_without_recording(objects));
+    writer.add_stored_objects(collect_hashes(objects));
+    return objects;
+  }
+  Status prepare_publication() { return cluster.call(writer.prepare_publication()); }
 
   Status drop_copies(NodeId id, const StoreCluster::Objects& objects) {
     return cluster.run(
@@ -45,74 +64,167 @@ class RollbackScenario {
   }
 
   StoreCluster cluster;
+  ObjectWriter writer{cluster.get_client(), GcEpoch{}};
 
  private:
   std::map<NodeId, simulator::SimulatedDisk::Snapshot> snapshots_;
 };
 
 TEST(StoreRollbackTest, ShortRollbackOfTwoNodesIsRepaired) {
-  expect_rule_is_necessary("store.restart_is_compared", "copy_count=[0-2]", []() -> Status {
-    RollbackScenario scenario;
-    VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
-    scenario.cluster.run_for(2s);  // A publication after the snapshots would reveal the rollback.
-    for (const NodeId id : {NodeId{2}, NodeId{3}}) scenario.take_snapshot(id);
-    const auto objects = scenario.cluster.create_objects(50);
-    VARVE_RETURN_IF_ERROR(scenario.cluster.put(objects));
-    VARVE_RETURN_IF_ERROR(scenario.roll_back());
-    return scenario.cluster.check_repair(objects);
-  });
+  for (const char* rule_name :
+       {"store.root_follows_recorded_offsets", "store.start_compares_recorded_offsets"}) {
+    expect_rule_is_necessary(rule_name, "copy_count=[12]", []() -> Status {
+      RollbackScenario scenario;
+      for (const NodeId id : {NodeId{2}, NodeId{3}}) scenario.take_snapshot(id);
+      VARVE_ASSIGN_OR_RETURN(const auto objects, scenario.flush_objects());
+      VARVE_RETURN_IF_ERROR(scenario.prepare_publication());
+      VARVE_RETURN_IF_ERROR(scenario.roll_back());
+      return scenario.cluster.check_repair(objects);
+    });
+  }
 }
 
-TEST(StoreRollbackTest, RollbackOfTheFirstPutAfterAnIdlePeriodIsRepaired) {
-  RollbackScenario scenario({.node = {.publish_interval = 1h}});
-  scenario.take_snapshot(NodeId{2});
-  scenario.cluster.run_for(1min);
-  const auto objects = scenario.cluster.create_objects(10);
-  ASSERT_OK(scenario.cluster.put(objects));
-  ASSERT_OK(scenario.roll_back());
+TEST(StoreRollbackTest, IntactRestartOfAllNodesChangesNothing) {
+  RollbackScenario scenario;
+  const TableVersion version = scenario.cluster.read_table().version;
+  const auto objects = scenario.flush_objects().value();
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    ASSERT_OK(scenario.cluster.put(scenario.cluster.create_objects(200)));
+    ASSERT_OK(scenario.roll_back());
+    scenario.cluster.read_status();  // It finds the connections to the former processes broken.
+    EXPECT_EQ(scenario.cluster.read_status().under_replicated_partition_count, 0);
+    scenario.cluster.run_for(10s);
+    EXPECT_EQ(scenario.count_probed_objects(), 0);
+  }
+  EXPECT_EQ(scenario.cluster.read_table().version, version);
   EXPECT_OK(scenario.cluster.check_repair(objects));
 }
 
-TEST(StoreRollbackTest, ComparisonProbesOnlyRecentObjectsAndSendsNoneAfterAnIntactRestart) {
+TEST(StoreRollbackTest, RestartLoopOfAnIntactNodeRepeatsNoProbes) {
   RollbackScenario scenario;
-  const auto old_objects = scenario.cluster.create_objects(2000);
-  ASSERT_OK(scenario.cluster.put(old_objects));
-  ASSERT_OK(scenario.age_earlier_puts());
-  for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    ASSERT_OK(scenario.roll_back());
-    EXPECT_GT(scenario.cluster.read_status().under_replicated_partition_count, 0);
-    ASSERT_OK(scenario.cluster.check_repair(old_objects));
-    // Each of three holders asks the two others about the 120 newer objects at most.
-    EXPECT_LE(scenario.count_probed_objects(), 6 * 120);
-    for (const auto& [id, node] : scenario.cluster.read_status().nodes) {
-      EXPECT_EQ(node.report.repaired_bytes(), 0);
-    }
-  }
-}
-
-TEST(StoreRollbackTest, ComparisonDoesNotGrowWhenRestartsAreFrequent) {
-  RollbackScenario scenario;
+  const PutSession session = scenario.cluster.get_client().get_put_session();
+  StoreCluster::Objects objects;
   for (int restart_count = 0; restart_count < 8; ++restart_count) {
-    const auto objects = scenario.cluster.create_objects(50);
-    ASSERT_OK(scenario.cluster.put(objects));
-    ASSERT_OK(scenario.roll_back());
-    ASSERT_OK(scenario.cluster.check_repair(objects));
+    objects = scenario.flush_objects().value();
+    ASSERT_OK(scenario.cluster.restart_node(victim_id));
   }
-  EXPECT_LE(scenario.count_probed_objects(), 6 * 3 * 50);
+  ASSERT_OK(scenario.prepare_publication());
+  EXPECT_EQ(scenario.cluster.get_client().get_put_session(), session);
+  EXPECT_OK(scenario.cluster.check_repair(objects));
 }
 
-TEST(StoreRollbackTest, RestartedNodeServesAndStaysUnderReplicatedUntilItsPeersHaveCompared) {
-  StoreCluster cluster({.store_node_count = 3});
-  const auto objects = cluster.create_objects(10);
-  ASSERT_OK(cluster.put(objects));
-  cluster.get_network().partition(cluster.get_store_host(NodeId{2}),
-                                  cluster.get_store_host(NodeId{3}));
-  ASSERT_OK(cluster.restart_node(NodeId{2}));
+TEST(StoreRollbackTest, RollbackBeforeTheRecordingRepeatsThePut) {
+  for (const char* rule_name :
+       {"store.recording_requires_last_start", "store.ended_session_repeats_probes"}) {
+    expect_rule_is_necessary(rule_name, "copy_count=2", []() -> Status {
+      RollbackScenario scenario({.store_node_count = 3});
+      scenario.take_snapshot(victim_id);
+      VARVE_ASSIGN_OR_RETURN(const auto objects, scenario.flush_objects());
+      VARVE_RETURN_IF_ERROR(scenario.roll_back());
+      VARVE_RETURN_IF_ERROR(scenario.prepare_publication());
+      VARVE_RETURN_IF_ERROR(scenario.cluster.check_repair(objects));
+      EXPECT_EQ(scenario.count_probed_objects(), 0);
+      return {};
+    });
+  }
+}
+
+TEST(StoreRollbackTest, NoRootIsPublishedAfterARollbackOfAllCopies) {
+  RollbackScenario scenario({.store_node_count = 3});
+  for (const NodeId id : scenario.cluster.get_store_ids()) scenario.take_snapshot(id);
+  ASSERT_OK(scenario.flush_objects());
+  ASSERT_OK(scenario.roll_back());
+  EXPECT_EQ(scenario.prepare_publication().code(), StatusCode::kNotFound);
+}
+
+TEST(StoreRollbackTest, LaterWritesAtTheSameOffsetsHideNoRollback) {
+  expect_rule_is_necessary("store.offsets_are_per_process", "copy_count=2", []() -> Status {
+    RollbackScenario scenario({.store_node_count = 3});
+    StoreCluster& cluster = scenario.cluster;
+    scenario.take_snapshot(victim_id);
+    VARVE_ASSIGN_OR_RETURN(const auto objects, scenario.flush_objects());
+    VARVE_RETURN_IF_ERROR(scenario.roll_back());
+    VARVE_RETURN_IF_ERROR(cluster.call(cluster.create_client().put(
+        cluster.create_objects(100), ObjectClass::block, GcEpoch{}, Priority::fold)));
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(victim_id));  // It publishes the higher offset.
+    VARVE_RETURN_IF_ERROR(scenario.prepare_publication());
+    return cluster.check_repair(objects);
+  });
+}
+
+TEST(StoreRollbackTest, OffsetsAreNotRecordedBehindTheCheckOfAStartingNode) {
+  expect_rule_is_necessary("store.start_supersedes_offsets", "copy_count=2", []() -> Status {
+    RollbackScenario scenario({.store_node_count = 4});
+    StoreCluster& cluster = scenario.cluster;
+    simulator::Host& host = cluster.get_store_host(victim_id);
+    const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+    VARVE_ASSIGN_OR_RETURN(const auto objects, scenario.flush_objects());
+    host.kill();
+    host.get_disk().roll_back(snapshot);
+    // The first publication follows the check.
+    cluster.get_etcd().set_commit_hook([&](const auto& client, const auto& transaction) {
+      const bool is_publication =
+          &client == &host &&
+          std::ranges::count(transaction.mutations, get_inventory_key(victim_id),
+                             &meta::Transaction::Mutation::key) > 0;
+      return is_publication ? simulator::CommitFault::hold : simulator::CommitFault::none;
+    });
+    const Future<Status> start = cluster.start_call(cluster.start_node(get_value(victim_id) - 1));
+    while (cluster.get_etcd().get_held_commit_count() == 0) cluster.run_for(10ms);
+    VARVE_RETURN_IF_ERROR(scenario.prepare_publication());
+    cluster.get_etcd().set_commit_hook({});
+    cluster.get_etcd().release_held_commits();
+    VARVE_RETURN_IF_ERROR(cluster.run(start.wait_for_value()));
+    return cluster.check_repair(objects);
+  });
+}
+
+TEST(StoreRollbackTest, SmallFoldOfTheNextProcessKeepsTheRecordedOffsets) {
+  expect_rule_is_necessary("store.recorded_offsets_are_merged", "copy_count=2", []() -> Status {
+    RollbackScenario scenario;
+    StoreCluster& cluster = scenario.cluster;
+    const auto later_objects = cluster.create_objects(1);
+    scenario.take_snapshot(cluster.get_non_owners(later_objects[0])[0]);
+    const auto objects = cluster.create_objects(50);
+    VARVE_RETURN_IF_ERROR(cluster.put(objects));
+    StoreClient& next_client = cluster.create_client();
+    cluster.call(next_client.wait_for_table());
+    VARVE_RETURN_IF_ERROR(
+        cluster.call(next_client.put(later_objects, ObjectClass::block, {}, Priority::fold)));
+    VARVE_RETURN_IF_ERROR(cluster.call(next_client.record_durable_offsets()));
+    VARVE_RETURN_IF_ERROR(scenario.roll_back());
+    return cluster.check_repair(objects);
+  });
+}
+
+TEST(StoreRollbackTest, ConcurrentRootsShareTheRecording) {
+  RollbackScenario scenario;
+  StoreCluster& cluster = scenario.cluster;
+  size_t commit_count = 0;
+  cluster.get_etcd().set_commit_hook([&](const auto& client, const auto& /*transaction*/) {
+    commit_count += &client == &cluster.get_client_host() ? 1 : 0;
+    return simulator::CommitFault::none;
+  });
+  ASSERT_OK(scenario.flush_objects());
+  std::vector<Task<Result<PutSession>>> recordings;
+  std::generate_n(std::back_inserter(recordings), 20,
+                  [&] { return cluster.get_client().record_durable_offsets(); });
+  for (const auto& session : cluster.call(wait_for_all(std::move(recordings)))) EXPECT_OK(session);
+  EXPECT_EQ(commit_count, 1);
+}
+
+TEST(StoreRollbackTest, RecordingWaitsThroughAnOutageOfEtcd) {
+  RollbackScenario scenario;
+  StoreCluster& cluster = scenario.cluster;
+  scenario.take_snapshot(victim_id);
+  cluster.get_etcd().get_options().is_available = false;
+  const auto objects = scenario.flush_objects().value();
+  const Future<Status> recording = cluster.start_call(scenario.writer.prepare_publication());
   cluster.run_for(20s);
-  EXPECT_GT(cluster.read_status().under_replicated_partition_count, 0);
-  EXPECT_OK(cluster.put(cluster.create_objects(10)));
-  for (const NodeId id : {NodeId{3}, NodeId{4}}) cluster.get_store_host(id).kill();
-  EXPECT_OK(cluster.read_and_compare(objects));
+  cluster.get_etcd().get_options().is_available = true;
+  ASSERT_OK(cluster.run(recording.wait_for_value()));
+  ASSERT_OK(scenario.roll_back());
+  EXPECT_OK(cluster.check_repair(objects));
 }
 
 TEST(StoreRollbackTest, RollbackOfAFallbackNodeIsRepairedAlsoAfterAnotherRestart) {
@@ -137,59 +249,16 @@ TEST(StoreRollbackTest, RollbackOfAFallbackNodeIsRepairedAlsoAfterAnotherRestart
 }
 
 // One owner has swept the objects and the others have not, when a client writes them again.
-Status roll_back_put_of_duplicates(bool are_peers_full) {
-  RollbackScenario scenario({.store_node_count = 3});
-  StoreCluster& cluster = scenario.cluster;
-  const auto objects = cluster.create_objects(20);
-  VARVE_RETURN_IF_ERROR(cluster.put(objects));
-  VARVE_RETURN_IF_ERROR(scenario.drop_copies(NodeId{2}, objects));
-  VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
-  scenario.take_snapshot(NodeId{2});
-  for (const NodeId id : {NodeId{3}, NodeId{4}}) {
-    simulator::SimulatedDisk& disk = cluster.get_store_host(id).get_disk();
-    if (are_peers_full) disk.get_options().capacity_bytes = disk.get_used_bytes();
-  }
-  VARVE_RETURN_IF_ERROR(cluster.put(objects));
-  for (const NodeId id : cluster.get_store_ids()) {
-    cluster.get_store_host(id).get_disk().get_options() = {};
-  }
-  VARVE_RETURN_IF_ERROR(scenario.roll_back());
-  return cluster.check_repair(objects);
-}
-
 TEST(StoreRollbackTest, RollbackOfObjectsThatWereOldOnThePeersIsRepaired) {
-  expect_rule_is_necessary("store.journal_duplicates", "copy_count=[0-2]",
-                           [] { return roll_back_put_of_duplicates(false); });
-}
-
-TEST(StoreRollbackTest, PeersWithoutSpaceForTheirJournalCompareEverything) {
-  EXPECT_OK(roll_back_put_of_duplicates(true));
-}
-
-TEST(StoreRollbackTest, RollbackOfThePutsLastCopyIsRepairedHoweverLateItArrived) {
-  expect_rule_is_necessary(
-      "store.old_put_awaits_published_mark", "copy_count=[0-2]", []() -> Status {
-        RollbackScenario scenario({.store_node_count = 3});
-        StoreCluster& cluster = scenario.cluster;
-        SimulatedNode& client_node = cluster.get_client_node();
-        auto& placement = client_node.create_object<PlacementView>(client_node.get_context().meta);
-        auto& peers = client_node.create_object<StorePeers>(client_node.get_context(), placement,
-                                                            StoreClientOptions());
-        const auto objects = cluster.create_objects(5);
-        StorePeers::Request request{
-            .table_version = cluster.read_table().version,
-            .timestamp = cluster.find_store(NodeId{2})->get_newest_timestamp()};
-        for (const NodeId id : {NodeId{4}, NodeId{3}, NodeId{2}}) {
-          if (id == NodeId{2}) {
-            VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
-            scenario.take_snapshot(id);
-          }
-          request.node_id = id;
-          VARVE_RETURN_IF_ERROR(cluster.call(peers.put(request, objects)));
-        }
-        VARVE_RETURN_IF_ERROR(scenario.roll_back());
-        return cluster.check_repair(objects);
-      });
+  RollbackScenario scenario({.store_node_count = 3});
+  const auto objects = scenario.cluster.create_objects(20);
+  ASSERT_OK(scenario.cluster.put(objects));
+  ASSERT_OK(scenario.drop_copies(victim_id, objects));
+  scenario.cluster.run_for(1min);
+  scenario.take_snapshot(victim_id);
+  ASSERT_OK(scenario.cluster.put(objects));
+  ASSERT_OK(scenario.roll_back());
+  EXPECT_OK(scenario.cluster.check_repair(objects));
 }
 
 TEST(StoreRollbackTest, RollbackOfARepairIsRepaired) {
@@ -199,7 +268,6 @@ TEST(StoreRollbackTest, RollbackOfARepairIsRepaired) {
         StoreCluster& cluster = scenario.cluster;
         const auto objects = cluster.create_objects(1);
         VARVE_RETURN_IF_ERROR(cluster.put(objects));
-        VARVE_RETURN_IF_ERROR(scenario.age_earlier_puts());
         const StoreCluster::Owners owners = cluster.get_owners(objects[0]);
         const NodeId new_owner = cluster.get_non_owners(objects[0])[0];
         for (const NodeId id : owners) cluster.get_store_host(id).pause();

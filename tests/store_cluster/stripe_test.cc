@@ -405,7 +405,10 @@ TEST(StripeTest, CollectionKeepsAStripeOfTheWidestCode) {
   for (int count = 0; count < 3; ++count) set_domain(cluster.add_node(), 0);
   ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
   cluster.run_for(10s);
-  StoreCluster::Objects blocks = put_stripes(cluster, 1, 20);
+  StoreCluster::Objects blocks = cluster.create_objects(100);
+  std::erase_if(blocks, [](const EncodedObject& block) { return block.bytes.size() < block_size; });
+  blocks.resize(20);
+  ASSERT_OK(cluster.put(blocks));
   ASSERT_EQ(cluster.get_members(blocks[0]).size(), 9);
   blocks.resize(17);  // This garbage exceeds the limit of 20% only together with that parity.
   const FragmentId fragment_id = cluster.get_locator(blocks[0]).fragment_id;

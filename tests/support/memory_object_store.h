@@ -61,6 +61,10 @@ class MemoryObjectStore : public store::ObjectStore {
     co_return Status();
   }
 
+  store::PutSession get_put_session() const override { return put_session; }
+  Task<Result<store::PutSession>> record_durable_offsets() override { co_return put_session; }
+  Task<Result<store::PutSession>> check_put_session() override { co_return put_session; }
+
   Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                              store::CachePolicy /*cache_policy*/) override {
     VARVE_CO_RETURN_IF_ERROR(co_await begin_call(CallKind::get));
@@ -90,6 +94,7 @@ class MemoryObjectStore : public store::ObjectStore {
 
   std::map<Hash, StoredObject> objects;  // Erase an element to collect or lose an object.
   Counters counters;
+  store::PutSession put_session{1};
   Duration latency{};
   std::function<Status(CallKind)> inject_error;  // Called after the latency; an error is returned.
   bool caches_all_objects = false;

@@ -1,8 +1,6 @@
 # A full node that is alone in the second failure domain keeps the health `degraded`
 
-Date: 2027-01-09. Commit: 5d22c84. Status: open.
-
-**Open.** Only the status is fixed.
+Date: 2027-01-09. Commit: 5d22c84. Status: limit.
 
 **Found by** a model testing [the fix for stripes in one failure domain](stripes-depend-on-one-failure-domain.md).
 
@@ -22,3 +20,6 @@ Skipping a conversion that cannot finish would save the space, but protect no bl
 **Tests.** `StatusNamesASingleNodeThatCannotHoldEveryBlock`. `RestartBesideAFullSingleNodeLeavesNoPartitionUnderReplicated` is expected to fail; it shows the second case, and the first has no test of its own.
 
 **Cost.** None in speed, format or protocol.
+
+**The second case is fixed.** The presumption was right: every restart made the holders copy their recent objects to all owners, and the full one refused them.
+With [durable offsets](../decisions/durable-offsets.md) an intact restart causes no repair, and the test passes. The first case remains, and its `degraded` is accurate.

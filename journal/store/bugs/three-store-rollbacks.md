@@ -1,8 +1,8 @@
 # The health is `ok` after all three holders of an object have lost it
 
-Date: 2027-01-09. Commit: 5c951d4. Status: open.
+Date: 2027-01-09. Commit: 5c951d4. Status: fixed.
 
-**Found by** the models that wrote the restart comparison, as a known limit. **Fixed for losses that the nodes report and for removals; open for rollbacks of under about 10 s, and for some stripe groups.**
+**Found by** the models that wrote the restart comparison, as a known limit.
 
 **Symptom.** If all three holders of an object lose it, reads are `EIO`, never wrong, but the health was `ok` from the end of the repair until a cycle had swept. That cycle waited for ten times the duration of the last, and never came with `gc_interval = "0"`.
 
@@ -38,3 +38,6 @@ For removals, `RemovedHolderCountsAsOneOfThreeLosses`, `RemovalsWithinTwoLossesN
 So do, once a node has been removed, repeated losses of two nodes within one repair, and a third removal before the nodes have recorded the end of a repair in etcd. Not measured.
 
 **The stripe groups are fixed.** The [redundancy ledger](../decisions/redundancy-ledger.md) counts the losses of each group, so `StatusShowsThreeLossesOfAStripeGroupBeforeACycle` passes.
+
+**Short rollbacks are fixed** by [durable offsets](../decisions/durable-offsets.md): each of the three nodes now reports its loss, and `StatusShowsTheLossBeforeACycle` passes.
+The argument against publishing the marks with each fold was wrong, since a fold can probe the blocks of large writes again.

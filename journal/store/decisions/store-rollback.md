@@ -1,6 +1,6 @@
 # Every restart of a store node may be a rollback
 
-Date: 2027-01-08. Commit: fdfb538. Status: current.
+Date: 2027-01-08. Commit: fdfb538. Status: superseded by [durable offsets](durable-offsets.md).
 
 ## Problem
 

@@ -8,6 +8,7 @@
 #include "disk/fold/entry_copy.h"
 #include "disk/fold/skipped_disks.h"
 #include "disk/fold/stored_payload.h"
+#include "disk/fold/unconfirmed_references.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/state/attachment_rules.h"
 #include "meta/gc_epoch.h"
@@ -150,6 +151,11 @@ Task<> FoldPipeline::run_folds() {
     const bool has_entries = stream_.backlog.get_total_bytes() > 0;
     if (!std::exchange(was_store_full_, is_store_full) && is_store_full && has_entries)
       request_fold();
+    const store::PutSession session = stream_.context.store.get_put_session();
+    if (std::exchange(put_session_, session) != session &&
+        has_references_outside_session(stream_, session)) {
+      request_fold(Priority::fold);
+    }
     wake_time_ = std::min(get_next_fold_time(), stream_.context.get_deadline(space_poll_interval));
     if (runtime.get_monotonic_time() < wake_time_) {
       co_await fold_may_be_due_.wait_until(wake_time_);
@@ -342,7 +348,13 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
             *fold.disk, co_await publication.prepare_head(*fold.disk, fold.converter.take_entries(),
                                                           std::move(fold.attachments)));
       }));
-  co_return (co_await publication.commit(last_batch, {})).status();
+  meta::Transaction transaction;
+  // The holders of a large write cannot report a rollback that preceded its recorded offsets.
+  if (std::ranges::any_of(folds, &DiskFold::lost_block_count) &&
+      is_rule_enforced("disk.fold_reports_lost_blocks")) {
+    transaction.mutations.push_back({meta::lost_block_key, ""});
+  }
+  co_return (co_await publication.commit(last_batch, std::move(transaction))).status();
 }
 
 Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& writer,
@@ -372,15 +384,17 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       entry.block_hashes.assign(hashes.begin(), hashes.end());
       entry.compressed_percent = get_reference_header(payload).compressed_percent;
       writer.add_stored_objects(hashes);
-      append_unmarked_hashes(payload, writer.get_gc_epoch(), unmarked_hashes);
+      append_unconfirmed_hashes(payload, writer, unmarked_hashes);
     }
     fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload);
     if (get_value(sequence) % 64 == 0) co_await yield_if_due(Priority::fold);
   }
   // The cycle may ask the stream to mark only after this fold has dropped the entries.
   if (!unmarked_hashes.empty() && is_rule_enforced("disk.fold_marks_references")) {
-    VARVE_CO_RETURN_IF_ERROR(co_await retain_referenced_blocks(
-        stream_.context.store, std::move(unmarked_hashes), writer.get_gc_epoch()));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        fold.lost_block_count,
+        co_await retain_referenced_blocks(stream_.context.store, std::move(unmarked_hashes),
+                                          writer.get_gc_epoch()));
   }
   const Status status = co_await fold.converter.convert_changes(
       stream_.context.store, disk.history->get_block_map(), uploader);

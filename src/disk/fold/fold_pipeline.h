@@ -40,6 +40,7 @@ class FoldPipeline {
     SequenceNumber last_sequence{};
     history::AttachmentState attachments;
     EntryConverter converter;
+    size_t lost_block_count = 0;  // Of its references.
   };
 
   Task<Status> wait_for_request(MonotonicTime deadline, Priority priority, const OwnedDisk* disk);
@@ -78,6 +79,7 @@ class FoldPipeline {
   bool has_stored_blocks_ = false;  // Of the running fold.
   MonotonicTime next_retry_time_ = MonotonicTime::max();
   bool was_store_full_ = false;
+  store::PutSession put_session_{};  // The last that run_folds has seen.
   Condition fold_may_be_due_;
   MonotonicTime wake_time_;
   Condition fold_finished_;

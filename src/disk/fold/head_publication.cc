@@ -71,10 +71,8 @@ Task<Result<Hash>> HeadPublication::store_table_and_lock(std::optional<Semaphore
   do {
     lock.reset();
     VARVE_CO_RETURN_IF_ERROR(co_await cancel_outdated_expiries());
-    if (!table_hash_) {
-      table_hash_ = writer_.add_object(encode_table());
-      VARVE_CO_RETURN_IF_ERROR(co_await writer_.flush());
-    }
+    if (!table_hash_) table_hash_ = writer_.add_object(encode_table());
+    VARVE_CO_RETURN_IF_ERROR(co_await writer_.prepare_publication());
     lock.emplace(co_await stream_.head_commit_mutex.acquire(StreamState::exclusive_unit_count));
   } while (std::ranges::any_of(std::views::values(heads_), is_outdated));
   co_return *table_hash_;

@@ -1,6 +1,7 @@
 #include "disk/fold/stored_payload.h"
 
 #include "base/encoding.h"
+#include "base/safety_rule.h"
 #include "disk/fold/block_uploader.h"
 
 namespace varve::disk {
@@ -20,7 +21,8 @@ Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, Gc
   VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
 
   ByteWriter reference;
-  reference.write(ReferenceHeader{gc_epoch, uint64_t{100} * stored_bytes / payload.size()});
+  reference.write(ReferenceHeader{gc_epoch, uint64_t{100} * stored_bytes / payload.size(),
+                                  get_value(writer.get_put_session())});
   reference.write_bytes(std::as_bytes(std::span(hashes)));
   co_return reference.to_buffer();
 }
@@ -37,6 +39,15 @@ std::span<const Hash> get_reference_hashes(ByteSpan reference) {
 
 void append_unmarked_hashes(ByteSpan reference, GcEpoch gc_epoch, std::vector<Hash>& hashes) {
   if (get_reference_header(reference).gc_epoch >= gc_epoch) return;
+  std::ranges::remove_copy(get_reference_hashes(reference), std::back_inserter(hashes), Hash{});
+}
+
+void append_unconfirmed_hashes(ByteSpan reference, const store::ObjectWriter& writer,
+                               std::vector<Hash>& hashes) {
+  if (get_reference_header(reference).put_session == get_value(writer.get_put_session()) ||
+      !is_rule_enforced("disk.fold_probes_references_of_other_sessions")) {
+    return append_unmarked_hashes(reference, writer.get_gc_epoch(), hashes);
+  }
   std::ranges::remove_copy(get_reference_hashes(reference), std::back_inserter(hashes), Hash{});
 }
 

@@ -32,7 +32,8 @@ Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEp
                             co_await log->read_payloads(std::move(locations)));
   std::vector<Hash> hashes;
   for (const Buffer& reference : references) append_unmarked_hashes(reference, gc_epoch, hashes);
-  co_return co_await retain_referenced_blocks(context.store, std::move(hashes), gc_epoch);
+  co_return (co_await retain_referenced_blocks(context.store, std::move(hashes), gc_epoch))
+      .status();
 }
 
 Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
@@ -78,9 +79,10 @@ Task<> retain_unpublished_objects(StreamState& stream, GcEpoch gc_epoch) {
 
 }  // namespace
 
-Task<Status> retain_referenced_blocks(store::ObjectStore& store, std::vector<Hash> hashes,
-                                      GcEpoch gc_epoch) {
+Task<Result<size_t>> retain_referenced_blocks(store::ObjectStore& store, std::vector<Hash> hashes,
+                                              GcEpoch gc_epoch) {
   const Status status = co_await store.retain(hashes, gc_epoch);
+  if (status.ok()) co_return 0;
   if (!absl::IsNotFound(status)) co_return status;
   // That code also stands for a holder that is down. Only the kNotFound of a get proves absence.
   std::vector<Hash> surviving_hashes;
@@ -93,10 +95,11 @@ Task<Status> retain_referenced_blocks(store::ObjectStore& store, std::vector<Has
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(hashes.size(), max_concurrent_search_count, search_block));
-  if (const size_t lost_count = hashes.size() - surviving_hashes.size(); lost_count > 0) {
+  const size_t lost_count = hashes.size() - surviving_hashes.size();
+  if (lost_count > 0)
     spdlog::warn("no store node has block_count={} of unfolded writes", lost_count);
-  }
   const Status retry_status = co_await store.retain(std::move(surviving_hashes), gc_epoch);
+  if (retry_status.ok()) co_return lost_count;
   co_return absl::IsNotFound(retry_status) ? absl::UnavailableError(retry_status.message())
                                            : retry_status;
 }
@@ -121,7 +124,8 @@ Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
   }
   if (hashes.empty() || !is_rule_enforced("disk.mark_references_of_live_streams"))
     co_return Status();
-  co_return co_await retain_referenced_blocks(stream.context.store, std::move(hashes), gc_epoch);
+  co_return (co_await retain_referenced_blocks(stream.context.store, std::move(hashes), gc_epoch))
+      .status();
 }
 
 }  // namespace varve::disk

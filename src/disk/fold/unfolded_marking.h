@@ -12,9 +12,9 @@ Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch, Stre
 
 // Like ObjectStore::retain, for the blocks that acknowledged entries refer to, but skips those that
 // every store node has denied having. No retry can bring them back, and once the entries are folded
-// the check of references names their disks.
-Task<Status> retain_referenced_blocks(store::ObjectStore& store, std::vector<Hash> hashes,
-                                      GcEpoch gc_epoch);
+// the check of references names their disks. Returns how many it has skipped.
+Task<Result<size_t>> retain_referenced_blocks(store::ObjectStore& store, std::vector<Hash> hashes,
+                                              GcEpoch gc_epoch);
 
 // The part of mark_unfolded_blocks that the writer of a live stream performs.
 Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch);

@@ -79,7 +79,7 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
       const Hash head_hash,
       co_await history::create_disk_head(context_.history, std::move(checkpoint), now, writer,
                                          DiskId{record.is_image() ? record.id() : 0}));
-  VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
   record.set_head(serialize_hash(head_hash));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue last_removal,
                             co_await context_.meta.get(last_removal_key));

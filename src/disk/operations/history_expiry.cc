@@ -69,7 +69,7 @@ Task<Result<Hash>> write_head(const history::DiskHistory& history, history::Hist
                               store::ObjectWriter& writer) {
   VARVE_CO_ASSIGN_OR_RETURN(const history::HistoryUpdate update,
                             co_await history.prepare_update(std::move(change), writer));
-  VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
   co_return update.head_hash;
 }
 
@@ -97,6 +97,7 @@ Task<Result<Hash>> write_next_head(ServerContext& context, const ExpiryPass& pas
                                 .retention = get_retention_policy(record, now)};
   const Result<Hash> head_hash = co_await write_maintained_head(context, pass, history, change);
   if (!absl::IsResourceExhausted(head_hash.status())) co_return head_hash;
+  store::ObjectWriter writer(context.store, pass.gc_epoch);
   if (!history.has_expired_history(now, change.retention)) {
     std::optional<history::MergePlan> plan = pass.plan_merge(history);
     if (!plan || !can_free_blocks(*plan)) co_return head_hash;
@@ -104,8 +105,8 @@ Task<Result<Hash>> write_next_head(ServerContext& context, const ExpiryPass& pas
     merge_writer.use_merge_reserve();
     VARVE_CO_ASSIGN_OR_RETURN(
         change.merge, co_await store_merge(context.history, std::move(*plan), merge_writer));
+    writer.add_stored_objects(merge_writer.get_stored_hashes());
   }
-  store::ObjectWriter writer(context.store, pass.gc_epoch);
   writer.use_expiry_reserve();
   change.defers_checkpoint = true;
   co_return co_await write_head(history, std::move(change), writer);

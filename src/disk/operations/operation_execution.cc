@@ -81,7 +81,7 @@ Task<Status> OperationExecution::try_publish_batch(std::span<Intent> batch, size
           add_member_error(first_index + index, status);
         co_return status;
       }));
-  VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
 
   // The scope suffices: a delayed copy either writes the same values again, or lacks the epoch.
   meta::Transaction transaction;

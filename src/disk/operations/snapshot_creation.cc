@@ -107,7 +107,7 @@ class SnapshotSet {
                                     co_await write_snapshot(sources_[index], writer));
           co_return Status();
         }));
-    VARVE_CO_RETURN_IF_ERROR(co_await writer.flush());
+    VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
     meta::TransactionScope scope{.guard = guard};
     // The source may have expired, and a later cycle has not seen the new heads.
     if (is_rule_enforced("disk.snapshot_requires_gc_epoch")) scope.gc_epoch = gc_epoch;

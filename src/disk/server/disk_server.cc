@@ -5,6 +5,7 @@
 #include "disk/catalog/ambiguous_time.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
+#include "disk/fold/unconfirmed_references.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/io/disk_attachment.h"
 #include "disk/io/session_admission.h"
@@ -451,11 +452,14 @@ Task<Status> DiskServer::fold_and_maintain(MaintenanceRequest request) {
   co_return co_await pipeline.wait_for_fold(deadline, Priority::fold);
 }
 
-DiskServerStatus DiskServer::get_status() const {
+Task<DiskServerStatus> DiskServer::get_status() const {
   DiskServerStatus status;
-  if (const auto stream = streams_.find_stream()) stream->add_to_status(status);
+  if (const auto stream = streams_.find_stream()) {
+    status.has_degraded_entries = co_await has_unconfirmed_references(stream->get_state());
+    stream->add_to_status(status);
+  }
   acquirer_.add_to_status(status);
-  return status;
+  co_return status;
 }
 
 }  // namespace varve::disk

@@ -60,7 +60,7 @@ class DiskServer final : public exports::ExportProvider {
       OwnerRequest request);
   Task<Status> mark_stream(MarkRequest request);
   Task<Status> fold_and_maintain(MaintenanceRequest request);
-  DiskServerStatus get_status() const;
+  Task<DiskServerStatus> get_status() const;
   ThreadLoad get_load() const { return streams_.get_load(); }
 
  private:

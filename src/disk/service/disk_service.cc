@@ -59,8 +59,7 @@ Task<DiskServerStatus> DiskService::get_status() {
   DiskServerStatus total;
   for (uint32_t thread_index = 0; thread_index < servers_.size(); ++thread_index) {
     const DiskServerStatus status = co_await run_on_server(
-        thread_index,
-        [](DiskServer& server) -> Task<DiskServerStatus> { co_return server.get_status(); });
+        thread_index, [](DiskServer& server) { return server.get_status(); });
     total.unfolded_bytes += status.unfolded_bytes;
     total.owned_disk_count += status.owned_disk_count;
     total.attachment_count += status.attachment_count;

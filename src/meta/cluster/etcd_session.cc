@@ -10,7 +10,6 @@
 namespace varve::meta {
 namespace {
 
-constexpr std::string_view incarnation_key_prefix = "incarnations/";
 constexpr char superseded_payload_type[] = "varve/superseded";
 constexpr Duration outage_timeout = 2500ms;
 // Callers may repeat a failed request at once, since one to etcd takes time.

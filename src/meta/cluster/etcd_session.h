@@ -10,6 +10,8 @@
 
 namespace varve::meta {
 
+inline constexpr std::string_view incarnation_key_prefix = "incarnations/";
+
 // The error of a process whose node id belongs to another. Its code alone does not show that.
 Status make_superseded_error(std::string_view message);
 bool is_superseded_error(const Status& status);

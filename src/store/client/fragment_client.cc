@@ -145,8 +145,9 @@ Task<> FragmentClient::check_locators(Request request, std::span<const Hash> has
           parse_presence_list(responses.at(id).value_or(Buffer()), indexes.size());
       for (size_t position = 0; is_listed.ok() && position < indexes.size(); ++position) {
         if (!(*is_listed)[position]) continue;
-        copies[indexes[position]].locators.push_back(
-            decode_locator_key(pairs_by_node[id][2 * position + 1]));
+        auto& locators = copies[indexes[position]].locators;
+        locators.push_back(decode_locator_key(pairs_by_node[id][2 * position + 1]));
+        std::ranges::sort(locators, std::greater());
       }
     }
   }

@@ -1,11 +1,13 @@
 #include "store/client/object_writer.h"
 
+#include "base/safety_rule.h"
 #include "store/protocol/store_protocol.h"
 
 namespace varve::store {
 
 namespace {
 constexpr size_t flush_threshold_bytes = 4 * mebibyte;
+constexpr int max_renewal_count = 4;
 }  // namespace
 
 Hash ObjectWriter::add_object(Buffer object) {
@@ -29,9 +31,29 @@ Task<Status> ObjectWriter::flush() {
   co_return first_error_;
 }
 
+Task<Status> ObjectWriter::prepare_publication() {
+  VARVE_CO_RETURN_IF_ERROR(co_await flush());
+  if (!is_rule_enforced("store.root_follows_recorded_offsets")) co_return Status();
+  for (int renewal_count = 0; renewal_count < max_renewal_count; ++renewal_count) {
+    VARVE_CO_ASSIGN_OR_RETURN(const PutSession session, co_await store_.record_durable_offsets());
+    if (session == put_session_ || !is_rule_enforced("store.ended_session_repeats_probes")) {
+      co_return Status();
+    }
+    VARVE_CO_RETURN_IF_ERROR(co_await renew(gc_epoch_));
+  }
+  co_return make_error(StatusCode::kUnavailable,
+                       "store nodes may have lost recent puts in each of attempt_count={} attempts",
+                       max_renewal_count);
+}
+
 Task<Status> ObjectWriter::renew(GcEpoch gc_epoch) {
-  if (gc_epoch == gc_epoch_) co_return Status();
+  const PutSession session = store_.get_put_session();
+  if (gc_epoch == gc_epoch_ && session == put_session_) co_return Status();
   const Status status = co_await store_.retain(stored_hashes_, gc_epoch);
+  if (absl::IsNotFound(status) && session != put_session_) {
+    co_return make_error(status.code(), "unpublished objects are gone after a node's restart: {}",
+                         status);
+  }
   if (absl::IsNotFound(status)) {
     co_return make_error(status.code(),
                          "unpublished objects of gc_epoch={} were collected by gc_epoch={}: {}",
@@ -39,6 +61,7 @@ Task<Status> ObjectWriter::renew(GcEpoch gc_epoch) {
   }
   VARVE_CO_RETURN_IF_ERROR(status);
   gc_epoch_ = gc_epoch;
+  put_session_ = session;
   co_return Status();
 }
 

@@ -10,7 +10,8 @@ namespace varve::store {
 // tasks of one event loop may share it. An object is readable only after a flush.
 class ObjectWriter {
  public:
-  ObjectWriter(ObjectStore& store, GcEpoch gc_epoch) : store_(store), gc_epoch_(gc_epoch) {}
+  ObjectWriter(ObjectStore& store, GcEpoch gc_epoch)
+      : store_(store), gc_epoch_(gc_epoch), put_session_(store.get_put_session()) {}
 
   // Lets the puts use the last part of a full store's reserve. Only for work that expires history
   // or folds acknowledged requests, after a put without it has returned kResourceExhausted.
@@ -20,7 +21,8 @@ class ObjectWriter {
   void use_merge_reserve() { priority_ = Priority::marking; }
   // Queues object and returns its hash.
   Hash add_object(Buffer object);
-  // Includes objects that were put by other means, under the same epoch, in later renewals.
+  // Includes objects that were put by other means, under the same epoch and PutSession, in later
+  // renewals.
   void add_stored_objects(std::span<const Hash> hashes) {
     std::ranges::remove_copy(hashes, std::back_inserter(stored_hashes_), Hash{});
   }
@@ -28,15 +30,20 @@ class ObjectWriter {
   Task<Status> flush_if_full();
   // Puts the queued objects. The last call, after all others have returned, confirms all objects.
   Task<Status> flush();
+  // Flushes, and records the durable offsets of all objects. It precedes the transaction that
+  // publishes their root. kNotFound means that an object is gone and the work must be redone.
+  Task<Status> prepare_publication();
   // Moves flushed work to a later epoch, after the publishing transaction has lost the race with a
-  // collection cycle. kNotFound means that an object was collected and the work must be redone.
+  // collection cycle, and to the present PutSession. kNotFound is as above.
   Task<Status> renew(GcEpoch gc_epoch);
   std::span<const Hash> get_stored_hashes() const { return stored_hashes_; }
   GcEpoch get_gc_epoch() const { return gc_epoch_; }
+  PutSession get_put_session() const { return put_session_; }
 
  private:
   ObjectStore& store_;
   GcEpoch gc_epoch_;
+  PutSession put_session_;
   Priority priority_ = Priority::client;
   std::vector<EncodedObject> queued_objects_;
   size_t queued_bytes_ = 0;

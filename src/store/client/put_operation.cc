@@ -222,8 +222,7 @@ Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_
                                           permit = {};
                                           set_target_states(id, object_indexes, TargetState::late);
                                         },
-                                    .object_class = object_class_,
-                                    .timestamp = timestamp_};
+                                    .object_class = object_class_};
   std::vector<bool> is_present(object_indexes.size());
   if (services_.probe_policy.should_probe(size) ||
       services_.context.runtime.should_inject_fault("store.probe_first")) {

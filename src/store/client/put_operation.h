@@ -93,7 +93,6 @@ class PutOperation {
   ObjectClass object_class_;
   GcEpoch gc_epoch_;
   Priority priority_;
-  PutTimestamp timestamp_ = services_.placement.get_newest_timestamp();
   std::vector<ObjectState> states_;
   size_t unstored_count_;
   bool has_awaited_second_domain_ = false;

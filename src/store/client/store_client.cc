@@ -46,7 +46,7 @@ StoreClient::StoreClient(meta::NodeContext context, ObjectCache& cache, StoreCli
       options_(options),
       probe_policy_(options.min_duplicate_ratio_for_probing),
       placement_(context.meta),
-      peers_(context, placement_, options_),
+      peers_(context, placement_, options_, &offset_recorder_),
       fetcher_(context, placement_, peers_, cache, options_) {
   tasks_.spawn(poll_headroom_once_needed());
 }
@@ -127,7 +127,7 @@ Task<Status> StoreClient::replicate_part(StorePeers::Request request,
 
 Task<Status> StoreClient::retain(std::vector<Hash> hashes, GcEpoch gc_epoch) {
   std::erase(hashes, Hash{});
-  if (delegate_ != nullptr && hashes.size() > max_slice_hash_count) {
+  if (delegate_ != nullptr) {
     co_return co_await run_on(
         delegate_->context_.runtime, *delegate_tasks_,
         [delegate = delegate_, hashes = std::move(hashes), gc_epoch]() mutable {
@@ -141,6 +141,13 @@ Task<Status> StoreClient::retain(std::vector<Hash> hashes, GcEpoch gc_epoch) {
   co_return co_await for_each_concurrently(
       slices.size(), max_retain_concurrency,
       [&](size_t index) { return retain_slice(slices[index], gc_epoch); });
+}
+
+Task<Result<PutSession>> StoreClient::call_offset_recorder(
+    Task<Result<PutSession>> (OffsetRecorder::*method)()) {
+  if (delegate_ == nullptr) return (offset_recorder_.*method)();
+  return run_on(delegate_->context_.runtime, *delegate_tasks_,
+                [delegate = delegate_, method] { return (delegate->offset_recorder_.*method)(); });
 }
 
 Task<Status> StoreClient::retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch) {
@@ -160,7 +167,6 @@ Task<Status> StoreClient::retain_slice(std::span<const Hash> hashes, GcEpoch gc_
 Task<std::vector<Hash>> StoreClient::find_unconfirmed_hashes(std::span<const Hash> hashes,
                                                              GcEpoch gc_epoch) {
   const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-  const PutTimestamp timestamp = placement_.get_newest_timestamp();
   std::map<NodeId, std::vector<size_t>> indexes_by_owner;
   for (size_t index = 0; index < hashes.size(); ++index) {
     for (const NodeId id : table->get_entry(hashes[index]).owners) {
@@ -179,8 +185,7 @@ Task<std::vector<Hash>> StoreClient::find_unconfirmed_hashes(std::span<const Has
     ++awaited_count;
     std::vector<Hash> owned_hashes(indexes.size());
     std::ranges::transform(indexes, owned_hashes.begin(), [&](size_t i) { return hashes[i]; });
-    StorePeers::Request request{id, Priority::fold, table->version, gc_epoch, stop_awaiting};
-    request.timestamp = timestamp;
+    const StorePeers::Request request{id, Priority::fold, table->version, gc_epoch, stop_awaiting};
     const auto is_present = co_await peers_.probe(request, std::move(owned_hashes));
     for (size_t position = 0; is_present.ok() && position < indexes.size(); ++position) {
       if ((*is_present)[position]) ++confirmation_counts[indexes[position]];

@@ -17,6 +17,15 @@ class StoreClient : public ObjectStore {
                    Priority priority) override;
   // An object that is not on all its owners is read and put again.
   Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override;
+  PutSession get_put_session() const override {
+    return (delegate_ != nullptr ? delegate_ : this)->offset_recorder_.get_session();
+  }
+  Task<Result<PutSession>> record_durable_offsets() override {
+    return call_offset_recorder(&OffsetRecorder::record_offsets);
+  }
+  Task<Result<PutSession>> check_put_session() override {
+    return call_offset_recorder(&OffsetRecorder::check_offsets);
+  }
   Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                              CachePolicy cache_policy) override;
   Task<Status> prefetch(std::vector<Hash> hashes) override;
@@ -30,7 +39,7 @@ class StoreClient : public ObjectStore {
   uint64_t estimate_headroom_per_node() const override;
   size_t get_node_count() const override { return placement_.get_table()->members.size(); }
 
-  // From now on, puts, large retains and gets that bypass the cache run on the loop of delegate as
+  // From now on, puts, retains and gets that bypass the cache run on the loop of delegate as
   // members of delegate_tasks, so that they do not delay this loop. Cancelling one does not stop
   // it.
   void delegate_puts(StoreClient& delegate, TaskGroup& delegate_tasks) {
@@ -53,6 +62,9 @@ class StoreClient : public ObjectStore {
   void add_sibling(StoreClient& sibling) { siblings_.push_back(&sibling); }
 
  private:
+  // Runs method on the recorder of the client that performs the puts.
+  Task<Result<PutSession>> call_offset_recorder(
+      Task<Result<PutSession>> (OffsetRecorder::*method)());
   bool lacks_nodes_with_space(bool counts_down_nodes) const;
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                        GcEpoch gc_epoch, Priority priority);
@@ -78,6 +90,7 @@ class StoreClient : public ObjectStore {
   Buffer zero_block_ = Buffer::allocate_zeroed(block_size);
   ProbePolicy probe_policy_;
   PlacementView placement_;
+  OffsetRecorder offset_recorder_{context_, options_.client_index};
   StorePeers peers_;
   ObjectFetcher fetcher_;
   Semaphore scan_window_{options_.max_scan_bytes};

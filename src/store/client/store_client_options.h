@@ -6,6 +6,8 @@
 namespace varve::store {
 
 struct StoreClientOptions {
+  // Selects the etcd key of the recorded offsets. A node's busy clients should not share one.
+  uint32_t client_index = 0;
   Priority read_priority = Priority::client;  // The highest that a read has.
   // A request is late after the node's smoothed latency plus four deviations, but at least this.
   Duration min_get_hedge_delay = 10ms;

@@ -50,8 +50,11 @@ Duration compute_min_fallback_delay(const StorePeers::Request& request, size_t n
 }  // namespace
 
 StorePeers::StorePeers(meta::NodeContext context, PlacementView& placement,
-                       const StoreClientOptions& options)
-    : context_(context), placement_(placement), options_(options) {}
+                       const StoreClientOptions& options, OffsetRecorder* offset_recorder)
+    : context_(context),
+      placement_(placement),
+      options_(options),
+      offset_recorder_(offset_recorder) {}
 
 Task<Status> StorePeers::put(Request request, std::vector<EncodedObject> objects) {
   BufferChain payload = encode_object_list(std::move(objects));
@@ -149,8 +152,8 @@ Task<Result<std::vector<EncodedObject>>> StorePeers::read(Request request, rpc::
                                     read_or_ask_store());
 }
 
-Task<Status> StorePeers::publish_write_mark(Request request) {
-  request.awaits_published_mark = true;
+Task<Status> StorePeers::publish_durable_offset(Request request) {
+  request.awaits_publication = true;
   co_return (co_await exchange_messages(request, probe_objects_method, {})).status();
 }
 
@@ -291,15 +294,16 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   if (record == nullptr) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is unknown", request.node_id);
   }
-  Peer& peer = get_peer(request.node_id);
-  // Without the epoch, a node that has not observed a cycle yet would sweep the request's objects.
-  StoreRequestHeader header{
-      .awaits_published_mark = request.awaits_published_mark,
+  const StoreRequestHeader header{
+      .is_metadata = request.object_class == ObjectClass::metadata,
+      // A node of the previous release returns no offset, so it must publish its own.
+      .awaits_publication = request.awaits_publication || request.priority != Priority::repair,
       .table_version = request.table_version,
+      // Without the epoch, a node that has not observed a cycle yet would sweep the objects.
       .gc_epoch = is_rule_enforced("store.requests_carry_epoch") ? request.gc_epoch : GcEpoch{},
-      .timestamp = request.timestamp,
-      .node_id = request.node_id};
-  header.set_classes(request.object_class, request.priority);
+      .node_id = request.node_id,
+      .priority = request.priority,
+      .flags = request.awaits_publication ? uint8_t{} : uint8_t{accepts_offset_flag}};
   const MonotonicTime send_time = context_.runtime.get_monotonic_time();
   // Ticks stop while this process is paused, which would otherwise make every node count as slow.
   int64_t tick_count = 0;
@@ -314,25 +318,39 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
                          std::min<Duration>(elapsed, (tick_count + 1) * latency_tick_interval));
   }
   VARVE_CO_RETURN_IF_ERROR(body.status());
-  VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(*body));
-  if (const uint64_t process_id = response.header.process_id; process_id != 0) {
-    if (peer.process_id != 0 && peer.process_id != process_id) {
-      ++peer.restart_count;
-      ++total_restart_count_;
-    }
-    peer.process_id = process_id;
+  co_return process_response(request, *body);
+}
+
+Result<Buffer> StorePeers::process_response(const Request& request, const Buffer& body) {
+  VARVE_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(body));
+  const StoreResponseHeader& header = response.header;
+  Peer& peer = get_peer(request.node_id);
+  if (const ProcessId previous_id = std::exchange(peer.process_id, header.process_id);
+      previous_id != ProcessId{} && previous_id != header.process_id) {
+    ++peer.restart_count;
+    ++total_restart_count_;
   }
-  if (response.header.has_timestamp != 0) placement_.observe_timestamp(response.header.timestamp);
-  peer.is_busy = response.header.is_busy != 0;
-  peer.has_excluded_device = (response.header.has_timestamp & excluded_device_flag) != 0;
-  record_headroom(request.node_id, response.header.headroom_bytes);
-  placement_.observe_version(response.header.table_version);
-  if (response.header.is_table_stale != 0) {
-    co_return make_error(StatusCode::kFailedPrecondition,
-                         "store node_id={} refused table_version={}, since it knows version={}",
-                         request.node_id, request.table_version, response.header.table_version);
+  peer.is_busy = header.is_busy != 0;
+  peer.has_excluded_device = (header.flags & excluded_device_flag) != 0;
+  record_headroom(request.node_id, header.headroom_bytes);
+  placement_.observe_version(header.table_version);
+  if (header.is_table_stale != 0) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "store node_id={} refused table_version={}, since it knows version={}",
+                      request.node_id, request.table_version, header.table_version);
   }
-  co_return std::move(response.payload);
+  if ((header.flags & has_offset_flag) == 0) return std::move(response.payload);
+  ByteReader reader(response.payload);
+  const auto offset = reader.read<ResponseOffset>();
+  if (!reader.is_valid()) {
+    return make_error(StatusCode::kInvalidArgument, "store response of size={} lacks its offset",
+                      body.size());
+  }
+  if (offset_recorder_ != nullptr) {
+    offset_recorder_->observe_offset({request.node_id, offset.shard_index},
+                                     {header.process_id, offset.offset});
+  }
+  return response.payload.slice(sizeof(offset));
 }
 
 void StorePeers::record_headroom(NodeId id, uint64_t headroom_bytes) {

@@ -3,6 +3,7 @@
 #include "meta/cluster/node_context.h"
 #include "runtime/semaphore.h"
 #include "store/client/headroom_estimator.h"
+#include "store/client/offset_recorder.h"
 #include "store/client/store_client_options.h"
 #include "store/pack/direct_read.h"
 #include "store/placement/placement_view.h"
@@ -28,13 +29,14 @@ class StorePeers {
     // Called once if the response is late; the request continues.
     std::function<void()> handle_hedge_timeout{};
     ObjectClass object_class = ObjectClass::block;
-    bool awaits_published_mark = false;
-    PutTimestamp timestamp{};    // An old one makes a client's put or probe wait for etcd.
-    uint64_t response_size = 0;  // An estimate, which get and read_ranges set.
+    bool awaits_publication = false;  // Of the node's durable offset, by the node itself.
+    uint64_t response_size = 0;       // An estimate, which get and read_ranges set.
   };
 
-  StorePeers(meta::NodeContext context, PlacementView& placement,
-             const StoreClientOptions& options);
+  // offset_recorder, unless it is null, receives the durable offset of each put and probe. Without
+  // it, the caller uses publish_durable_offset before it relies on their copies.
+  StorePeers(meta::NodeContext context, PlacementView& placement, const StoreClientOptions& options,
+             OffsetRecorder* offset_recorder = nullptr);
 
   void enable_direct_reads(DirectReadPlanner planner) { plan_direct_reads_ = std::move(planner); }
 
@@ -50,8 +52,9 @@ class StorePeers {
   Task<Result<Buffer>> write(Request request, rpc::Method method, BufferChain payload,
                              uint64_t byte_count);
 
-  // Succeeds once etcd has a write mark of the node that covers all its earlier responses.
-  Task<Status> publish_write_mark(Request request);
+  // Succeeds once etcd has a durable offset of the node that covers the earlier responses of its
+  // present process.
+  Task<Status> publish_durable_offset(Request request);
   // Grows whenever a response comes from another process than the previous one did.
   uint64_t get_restart_count(NodeId id) { return get_peer(id).restart_count; }
   uint64_t get_total_restart_count() const { return total_restart_count_; }
@@ -108,7 +111,7 @@ class StorePeers {
                 options.min_get_hedge_delay, 1) {}
 
     Channel writes, reads;
-    uint64_t process_id = 0;
+    ProcessId process_id{};
     uint64_t restart_count = 0;
     bool is_busy = false;
     // Replaces request_timeout for hedged writes until write_timeout_expiry_time.
@@ -135,6 +138,8 @@ class StorePeers {
                            Duration hedge_delay);
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
+  // Notes what the header of a node's response says, and returns the payload.
+  Result<Buffer> process_response(const Request& request, const Buffer& body);
   Task<> open_connection(NodeId id);
   void record_headroom(NodeId id, uint64_t headroom_bytes);
   void count_store_nodes_per_server();
@@ -145,6 +150,7 @@ class StorePeers {
   meta::NodeContext context_;
   PlacementView& placement_;
   StoreClientOptions options_;
+  OffsetRecorder* offset_recorder_;
   std::map<NodeId, Peer> peers_;
   uint64_t total_restart_count_ = 0;
   DirectReadPlanner plan_direct_reads_;

@@ -73,7 +73,6 @@ Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, Node
   StoreScrubRequest request;
   request.set_scrub_id(context.runtime.get_random());
   request.set_phase(phase);
-  request.set_has_locator_phase(true);
   while (true) {
     Result<StoreScrubResponse> response =
         co_await context.rpc.call_with_message<StoreScrubResponse>(address, scrub_store_method,

@@ -10,11 +10,10 @@ namespace {
 
 // What the holders of one partition have published.
 struct HolderSummary {
-  uint32_t loss_count = 0;                       // Departures and losses that the table lacks.
-  std::optional<PutTimestamp> comparison_start;  // Of the restarts that the table lacks.
-  bool is_repairing = false;                     // After the last loss that the table has.
-  bool is_comparing = false;                     // After the last restart that the table has.
-  bool has_lost_holder = false;                  // A node that left an earlier table.
+  uint32_t loss_count = 0;  // Departures and losses that the table lacks.
+  bool has_unrecorded_restart = false;
+  bool is_repairing = false;     // After the last loss that the table has.
+  bool has_lost_holder = false;  // A node that left an earlier table.
 };
 
 std::vector<HolderSummary> summarize_holders(const PartitionTable& table,
@@ -31,25 +30,10 @@ std::vector<HolderSummary> summarize_holders(const PartitionTable& table,
       if (is_lost) continue;
       if (!is_member || inventory_entry.has_unrecorded_loss(entry)) ++summary.loss_count;
       summary.is_repairing |= inventory_entry.synchronized_version < entry.loss_version;
-      summary.is_comparing |= inventory_entry.synchronized_version < entry.restart_version;
-      if (!inventory_entry.has_unrecorded_restart(entry)) continue;
-      summary.comparison_start =
-          std::min(inventory_entry.comparison_start,
-                   summary.comparison_start.value_or(inventory_entry.comparison_start));
+      summary.has_unrecorded_restart |= inventory_entry.has_unrecorded_restart(entry);
     }
   }
   return summaries;
-}
-
-void record_restart(const HolderSummary& holders, TableVersion version, PartitionEntry& entry) {
-  if (holders.is_comparing) {
-    entry.comparison_start = std::min(entry.comparison_start, *holders.comparison_start);
-  } else {
-    // A holder that a stale read has hidden, and that missed the previous restart, copies all.
-    entry.change_version = entry.get_required_version();
-    entry.comparison_start = *holders.comparison_start;
-  }
-  entry.restart_version = version;
 }
 
 }  // namespace
@@ -89,7 +73,7 @@ std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
           min_lost_count, holders.loss_count + (is_incomplete ? entry.lost_copy_count : 0));
     }
     if (entry != previous_entry) entry.change_version = next.version;
-    if (holders.comparison_start) record_restart(holders, next.version, entry);
+    if (holders.has_unrecorded_restart) entry.restart_version = next.version;
   }
   if (next.members == table.members && next.entries == table.entries && layout == table.layout &&
       next.groups == table.groups) {

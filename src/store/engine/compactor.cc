@@ -210,9 +210,15 @@ Task<Status> Compactor::delete_packs(std::vector<PackId> pack_ids, CompactionRes
   VARVE_CO_RETURN_IF_ERROR(ignore_full_device(save_status));
   // The packs are the only record of the loss, so a later compaction deletes them.
   if (!save_status.ok() && table_.has_volatile_loss()) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await pack_list_.remove_dead_packs()));
+  if (const PackId newest_id = writer_.get_newest_pack();
+      std::ranges::count(pack_ids, newest_id) > 0) {
+    VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await writer_.rotate_pack()));
+  }
+  const PackId highest_id = pack_ids.empty() ? PackId{} : std::ranges::max(pack_ids);
+  VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await pack_list_.remove_dead_packs(highest_id)));
   for (const PackId pack_id : pack_ids) {
     if (pack_id == writer_.get_newest_pack()) {
+      // A full device has refused the first rotation, and the other deletions may have freed space.
       const Status status = co_await writer_.rotate_pack();
       if (absl::IsResourceExhausted(status)) continue;
       VARVE_CO_RETURN_IF_ERROR(status);

@@ -8,7 +8,6 @@
 #include "base/slices.h"
 #include "store/engine/compactor.h"
 #include "store/engine/local_store_recovery.h"
-#include "store/engine/put_journal.h"
 #include "store/engine/record_finder.h"
 #include "store/engine/sweeper.h"
 #include "store/object_encoding.h"
@@ -100,9 +99,8 @@ struct LocalStore::Components {
   }
 
   Task<Status> put_slice(std::span<EncodedObject> objects, ObjectClass object_class,
-                         Priority priority, bool is_used, CommitSet& commits,
-                         std::vector<Hash>& duplicates);
-  void acknowledge_duplicate(const IndexEntry& entry, std::vector<Hash>& duplicates);
+                         Priority priority, bool is_used, CommitSet& commits);
+  void acknowledge_duplicate(const IndexEntry& entry);
   Task<Status> get_slice(std::span<const Hash> hashes,
                          std::span<std::optional<EncodedObject>> objects, Verification verification,
                          Priority priority);
@@ -126,7 +124,6 @@ struct LocalStore::Components {
   PackReader reader{options, files, table, device};
   RecordFinder finder{index_reader, reader};
   PackWriter writer{options, files, table, index_writer, device};
-  PutJournal journal{options, files, writer};
   SpaceManager space{options, files, table, index_writer, writer};
   PackList pack_list{files, table, space};
   StoreRecovery recovery{files, table, pack_list, index_writer, reader};
@@ -146,8 +143,7 @@ struct LocalStore::Components {
 
 Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
                                                ObjectClass object_class, Priority priority,
-                                               bool is_used, CommitSet& commits,
-                                               std::vector<Hash>& duplicates) {
+                                               bool is_used, CommitSet& commits) {
   co_await writer.wait_for_capacity();
   const Status index_status = co_await index_writer.wait_for_capacity();
   std::vector<Hash> hashes;
@@ -178,20 +174,15 @@ Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
       if (is_used) unused_keys.remove_key(hashes[index]);
       writer.append(objects[index], priority, commits);
     } else if (is_used) {
-      acknowledge_duplicate({hashes[index], *locations[index]}, duplicates);
+      acknowledge_duplicate({hashes[index], *locations[index]});
     }
   }
   co_return Status();
 }
 
-void LocalStore::Components::acknowledge_duplicate(const IndexEntry& entry,
-                                                   std::vector<Hash>& duplicates) {
+void LocalStore::Components::acknowledge_duplicate(const IndexEntry& entry) {
   put_marks.mark(entry.location);
   if (is_rule_enforced("store.probe_makes_key_used")) unused_keys.remove_key(entry.hash);
-  // The object may be new to another node of the same put, which then loses it in a rollback.
-  if (journal.needs_record(entry.location) && is_rule_enforced("store.journal_duplicates")) {
-    duplicates.push_back(entry.hash);
-  }
 }
 
 Task<Status> LocalStore::Components::get_slice(std::span<const Hash> hashes,
@@ -315,7 +306,6 @@ Task<Result<std::unique_ptr<LocalStore>>> LocalStore::open(Runtime& runtime,
   auto components = std::make_unique<Components>(std::move(options), runtime);
   VARVE_CO_ASSIGN_OR_RETURN(const PackId next_pack_id, co_await components->recovery.recover());
   components->writer.start(next_pack_id);
-  VARVE_CO_RETURN_IF_ERROR(co_await components->journal.open());
   VARVE_CO_RETURN_IF_ERROR(co_await components->space.refresh());
   co_await components->put_marks.load();
   components->tasks.spawn(components->run_space_polls());
@@ -330,22 +320,17 @@ LocalStore::LocalStore(std::unique_ptr<Components> components)
 LocalStore::~LocalStore() = default;
 
 Task<Status> LocalStore::put(std::vector<EncodedObject> objects, ObjectClass object_class,
-                             GcEpoch epoch, Priority priority, PutTimestamp timestamp) {
+                             GcEpoch epoch, Priority priority) {
   observe_epoch(epoch);
-  observe_timestamp(timestamp);
   for (DropCandidates& candidates : components_->drop_candidates) {
     for (const EncodedObject& object : objects) candidates.keys.erase(object.hash);
   }
   CommitSet commits;
-  std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_slice(objects, [&](auto slice, size_t /*first*/) {
-    return components_->put_slice(slice, object_class, priority, /*is_used=*/true, commits,
-                                  duplicates);
+    return components_->put_slice(slice, object_class, priority, /*is_used=*/true, commits);
   }));
   // The connection can now receive into the same buffer again, which is still in the cache.
   objects.clear();
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await components_->journal.record_duplicates(timestamp, std::move(duplicates)));
   VARVE_CO_RETURN_IF_ERROR(co_await components_->put_marks.wait_until_durable());
   co_return co_await commits.wait_until_durable();
 }
@@ -360,29 +345,25 @@ Task<Status> LocalStore::put_unused(EncodedObject object, ObjectClass object_cla
                                        is_present.ok() && !is_present->front());
   }
   CommitSet commits;
-  std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(get_device_status());
-  VARVE_CO_RETURN_IF_ERROR(co_await components_->put_slice(
-      std::span(&object, 1), object_class, priority, /*is_used=*/false, commits, duplicates));
+  VARVE_CO_RETURN_IF_ERROR(co_await components_->put_slice(std::span(&object, 1), object_class,
+                                                           priority, /*is_used=*/false, commits));
   co_return co_await commits.wait_until_durable();
 }
 
-Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEpoch epoch,
-                                                  PutTimestamp timestamp) {
+Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEpoch epoch) {
   observe_epoch(epoch);
-  observe_timestamp(timestamp);
   for (DropCandidates& candidates : components_->drop_candidates) {
     for (const Hash& hash : hashes) candidates.keys.erase(hash);
   }
   std::vector<bool> is_present;
-  std::vector<Hash> duplicates;
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_slice(hashes, [&](auto slice, size_t /*first*/) -> Task<Status> {
         VARVE_CO_ASSIGN_OR_RETURN(const auto locations,
                                   co_await components_->index_reader.find(slice));
         for (size_t index = 0; index < slice.size(); ++index) {
           if (locations[index]) {
-            components_->acknowledge_duplicate({slice[index], *locations[index]}, duplicates);
+            components_->acknowledge_duplicate({slice[index], *locations[index]});
           }
           // A queued object is not durable yet, and the sender omits the bytes of a present one.
           is_present.push_back(locations[index] || (!is_rule_enforced("store.probe_only_synced") &&
@@ -390,8 +371,6 @@ Task<Result<std::vector<bool>>> LocalStore::probe(std::vector<Hash> hashes, GcEp
         }
         co_return Status();
       }));
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await components_->journal.record_duplicates(timestamp, std::move(duplicates)));
   VARVE_CO_RETURN_IF_ERROR(co_await components_->put_marks.wait_until_durable());
   co_return is_present;
 }
@@ -495,26 +474,6 @@ Task<Result<std::vector<Buffer>>> LocalStore::read_ranges(std::vector<RecordRang
   return components_->finder.read_ranges(std::move(ranges), priority);
 }
 
-Task<Result<HashesByPartition>> LocalStore::list_recent_hashes(PutTimestamp timestamp,
-                                                               PartitionSet partitions) {
-  const std::optional<RecentPuts> puts = co_await components_->journal.find_recent_puts(timestamp);
-  if (!puts) {
-    co_return make_error(StatusCode::kNotFound, "the put journal begins after timestamp={}",
-                         timestamp);
-  }
-  // An object that moved into a newer pack during the listing would be missed.
-  const Semaphore::Permit pause = co_await components_->compactor.pause();
-  co_return co_await list_hashes(*puts, partitions, components_->table, components_->reader);
-}
-
-void LocalStore::observe_timestamp(PutTimestamp timestamp) {
-  components_->journal.observe_timestamp(timestamp);
-}
-
-PutTimestamp LocalStore::get_newest_timestamp() const {
-  return components_->journal.get_newest_timestamp();
-}
-
 std::vector<PartitionSize> LocalStore::estimate_partition_sizes() const {
   return components_->index_reader.estimate_partition_sizes();
 }
@@ -604,6 +563,11 @@ bool LocalStore::has_reached_write_mark(WriteMark write_mark) const {
   return write_mark <= (pack ? to_write_mark({pack_id, pack->object_count}) : get_write_mark());
 }
 
+Task<> LocalStore::check_recent_packs(PackId first_pack_id) {
+  return components_->recovery.check_recent_packs(first_pack_id,
+                                                  components_->writer.get_newest_pack());
+}
+
 Task<PackListToken> LocalStore::prepare_pack_list_token(PackListToken published_token) {
   return components_->run_to_completion(components_->pack_list.prepare_token(published_token));
 }
@@ -646,25 +610,16 @@ PutMarkPosition LocalStore::get_put_mark_position() const {
   return components_->put_marks.get_position();
 }
 
-void LocalStore::check_put_marks(PutMarkPosition published_position) {
-  // After a restart, the peers repeat only the puts and probes that followed that position.
-  if (get_put_mark_position() < published_position &&
-      is_rule_enforced("store.restart_detects_lost_marks")) {
-    distrust_put_marks(published_position.epoch);
-  }
-}
-
 void LocalStore::distrust_put_marks(GcEpoch epoch) {
   components_->put_marks.record_rollback(epoch);
 }
 
 SavedMarks& LocalStore::get_saved_marks() { return components_->saved_marks; }
 
-Task<Result<SweepResult>> LocalStore::sweep(GcEpoch epoch, PartitionSet deferred_partitions,
-                                            PeerFilterFetcher fetch_peer_filters) {
+Task<Result<SweepResult>> LocalStore::sweep(GcEpoch epoch, PeerFilterFetcher fetch_peer_filters) {
   const Semaphore::Permit lock = co_await components_->sweep_mutex.acquire();
-  Result<SweepResult> result = co_await components_->sweeper.sweep(epoch, deferred_partitions,
-                                                                   std::move(fetch_peer_filters));
+  Result<SweepResult> result =
+      co_await components_->sweeper.sweep(epoch, std::move(fetch_peer_filters));
   components_->is_cleanup_due |= result.ok() && result->deleted_count > 0;
   co_return result;
 }

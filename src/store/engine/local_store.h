@@ -12,7 +12,6 @@
 #include "store/object_store.h"
 #include "store/pack/direct_read.h"
 #include "store/pack/pack_format.h"
-#include "store/put_timestamp.h"
 #include "store/record_key.h"
 
 namespace varve::store {
@@ -40,14 +39,13 @@ class LocalStore {
   // Succeeds when every object is durable and marked. Returns kInvalidArgument for a wrong size or
   // checksum, and kResourceExhausted if an absent object does not fit the space for object_class.
   Task<Status> put(std::vector<EncodedObject> objects, ObjectClass object_class, GcEpoch epoch,
-                   Priority priority = Priority::client, PutTimestamp timestamp = {});
+                   Priority priority = Priority::client);
   // Like put, for a copy whose source no put relies on. find_used omits it until a put or probe
   // names it. A restart can end that earlier.
   Task<Status> put_unused(EncodedObject object, ObjectClass object_class, GcEpoch epoch,
                           Priority priority);
   // Returns which objects are present, and marks those.
-  Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch,
-                                        PutTimestamp timestamp = {});
+  Task<Result<std::vector<bool>>> probe(std::vector<Hash> hashes, GcEpoch epoch);
   // Returns which objects are present, without marking them.
   Task<Result<std::vector<bool>>> contains(std::vector<Hash> hashes);
   // Returns which objects are present and may have been put or probed since epoch was observed, in
@@ -80,13 +78,6 @@ class LocalStore {
   Task<Result<HashPage>> list_locators(uint64_t cursor);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
   Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);
-  // Returns, in ascending order, a superset of the hashes in partitions that are present and were
-  // put or probed with timestamp or a later one. Returns kNotFound if timestamp is too old.
-  Task<Result<HashesByPartition>> list_recent_hashes(PutTimestamp timestamp,
-                                                     PartitionSet partitions);
-  // Before the first put or probe, pass a timestamp that none of an earlier process exceeded.
-  void observe_timestamp(PutTimestamp timestamp);
-  PutTimestamp get_newest_timestamp() const;
   std::vector<PartitionSize> estimate_partition_sizes() const;
   // Makes objects absent, atomically with checking that get_epoch() is still epoch and that
   // is_allowed, if set, returns true; otherwise returns kAborted. Their space is reclaimed in the
@@ -124,6 +115,9 @@ class LocalStore {
   Task<Status> clear_replacement_flag();
   // Also false if the pack of write_mark is truncated and a newer one exists.
   bool has_reached_write_mark(WriteMark write_mark) const;
+  // Adds an unknown loss to the report if a pack of the previous process is missing or unfinished
+  // before the newest one. first_pack_id was its first get_next_pack_id. Call it before any put.
+  Task<> check_recent_packs(PackId first_pack_id);
   // No pack that is created later has a lower id. Call it before the first put.
   void skip_to_pack(PackId pack_id);
   PackId get_next_pack_id() const;
@@ -143,18 +137,14 @@ class LocalStore {
   GcEpoch get_epoch() const;
   // Says that the cycle of epoch sweeps no more, so that its marks need not be kept.
   void end_cycle(GcEpoch epoch);
-  // If the store is behind a position that it has published, every object but a fragment counts as
-  // marked in that epoch. Call it before observe_epoch.
-  void check_put_marks(PutMarkPosition published_position);
-  // Has that effect whatever the position, which says nothing about another history.
+  // Makes every object but a fragment count as marked in epoch, whose put marks may be lost.
   void distrust_put_marks(GcEpoch epoch);
   SavedMarks& get_saved_marks();
   // Deletes the objects of the subscribed partitions that the walk has not marked, and that were
   // neither put nor probed since epoch was observed. Requires SavedMarks::complete_marks. It skips
-  // deferred_partitions and those that earlier calls have swept, and returns the sum of all calls.
+  // the partitions that earlier calls have swept, and returns the sum of all calls.
   // Where fetch_peer_filters yields two filters, the majority of the three decides what is marked.
-  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions = {},
-                                  PeerFilterFetcher fetch_peer_filters = {});
+  Task<Result<SweepResult>> sweep(GcEpoch epoch, PeerFilterFetcher fetch_peer_filters = {});
   // Returns when the running sweep, if any, has ended.
   Task<> wait_for_sweep();
   // Starts a compaction in the background, without waiting for cleanup_delay.

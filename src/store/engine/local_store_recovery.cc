@@ -24,9 +24,7 @@ Task<Result<PackId>> StoreRecovery::recover() {
   VARVE_CO_ASSIGN_OR_RETURN(const auto saved_ids, co_await table_.load(pack_files));
   if (!saved_ids.empty()) highest_pack_id = std::max(highest_pack_id, *saved_ids.rbegin());
   VARVE_CO_RETURN_IF_ERROR(co_await pack_list_.load());
-  if (const auto& listed_packs = pack_list_.get_saved_lengths(); !listed_packs.empty()) {
-    highest_pack_id = std::max(highest_pack_id, listed_packs.rbegin()->first);
-  }
+  highest_pack_id = std::max(highest_pack_id, pack_list_.get_last_listed_id());
   VARVE_CO_RETURN_IF_ERROR(co_await check_pack_lengths(lengths, saved_ids));
   PackId first_unknown_pack{UINT32_MAX};
   for (const auto& [number, directory_index] : pack_files) {
@@ -94,6 +92,35 @@ Task<Status> StoreRecovery::check_pack_lengths(const PackList::PackLengths& leng
     }
   }
   co_return Status();
+}
+
+// The rollback of one of several devices can leave a gap before the newest pack. The pack list
+// reveals that only for the packs that were closed when it was saved.
+Task<> StoreRecovery::check_recent_packs(PackId first_pack_id, PackId newest_pack_id) {
+  if (!is_rule_enforced("store.recent_packs_are_complete")) co_return;
+  const PackId first_unchecked_id = std::max(first_pack_id, pack_list_.get_last_listed_id());
+  // PackWriter gives every second id to a pack for puts, and seals that before it creates the next.
+  const uint32_t distance = (get_value(first_unchecked_id) - get_value(first_pack_id)) | 1;
+  for (uint32_t number = get_value(first_pack_id) + distance; PackId{number} < newest_pack_id;
+       number += 2) {
+    if ((co_await has_footer(PackId{number})).value_or(false)) continue;
+    spdlog::warn("pack_id={} is missing or unfinished, although pack_id={} exists", number,
+                 newest_pack_id);
+    table_.report_unknown_loss();
+    co_return;
+  }
+}
+
+Task<Result<bool>> StoreRecovery::has_footer(PackId pack_id) {
+  if (table_.find_pack(pack_id) == nullptr) co_return false;
+  const size_t directory_index = table_.find_pack(pack_id)->directory_index;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto file,
+      co_await files_.open_file(FileKind::pack, get_value(pack_id), directory_index));
+  VARVE_CO_ASSIGN_OR_RETURN(const PackListing listing,
+                            co_await read_pack_listing(*file, pack_id, files_.get_store_id(),
+                                                       files_.get_device_check(directory_index)));
+  co_return listing.has_footer;
 }
 
 Task<Status> StoreRecovery::rebuild_index() {

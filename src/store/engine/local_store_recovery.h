@@ -15,6 +15,8 @@ class StoreRecovery {
 
   // Loads what was saved, replays the packs after it, and returns an unused PackId.
   Task<Result<PackId>> recover();
+  // LocalStore documents it.
+  Task<> check_recent_packs(PackId first_pack_id, PackId newest_pack_id);
   // Replaces the index of a running store. No object may be appended meanwhile.
   Task<Status> rebuild_index();
 
@@ -26,6 +28,7 @@ class StoreRecovery {
                                   const std::set<PackId>& saved_ids);
   // Adds a pack that the saved table lacks, and returns its live entries.
   Task<Result<std::vector<IndexEntry>>> adopt_pack(PackId pack_id, size_t directory_index);
+  Task<Result<bool>> has_footer(PackId pack_id);
   Task<Status> index_pack(PackId pack_id, std::vector<IndexEntry> entries);
 
   StoreFiles& files_;

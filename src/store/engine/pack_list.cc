@@ -51,9 +51,13 @@ Task<PackListToken> PackList::prepare_token(PackListToken published_token) {
   co_return has_token(previous) && is_list_complete ? previous : generate_token();
 }
 
-Task<Status> PackList::remove_dead_packs() {
+Task<Status> PackList::remove_dead_packs(PackId highest_deleted_id) {
   const Semaphore::Permit lock = co_await save_mutex_.acquire();
-  if (includes_packs(list_required_packs(), saved_lengths_)) co_return Status();
+  const bool has_list = tokens_.current != PackListToken{};
+  const bool is_deletion_covered = !has_list || highest_deleted_id <= get_last_listed_id();
+  if (is_deletion_covered && includes_packs(list_required_packs(), saved_lengths_)) {
+    co_return Status();
+  }
   co_return co_await save_list(tokens_);
 }
 

@@ -21,14 +21,18 @@ class PackList {
   // A missing or damaged list is empty, and has no token.
   Task<Status> load();
   const PackLengths& get_saved_lengths() const { return saved_lengths_; }
+  PackId get_last_listed_id() const {
+    return saved_lengths_.empty() ? PackId{} : saved_lengths_.rbegin()->first;
+  }
   bool has_token(PackListToken token) const {
     return token != PackListToken{} && (token == tokens_.previous || token == tokens_.current);
   }
   // Returns the token to publish, in place of published_token, with a write mark that was read
   // before this call. If the list cannot be saved, it is a token that no restart accepts.
   Task<PackListToken> prepare_token(PackListToken published_token);
-  // Removes the packs without live objects from the saved list. Call it before deleting them.
-  Task<Status> remove_dead_packs();
+  // Removes the packs without live objects from the saved list. Call it before deleting them,
+  // with the highest of their ids. A restart requires each pack after the last listed one.
+  Task<Status> remove_dead_packs(PackId highest_deleted_id = {});
 
  private:
   struct Tokens {

@@ -21,13 +21,18 @@ Location decode_position(uint64_t word) {
 Task<> PutMarks::load() {
   const auto visit_record = std::bind_front(&PutMarks::load_record, this);
   const Status status = co_await file_.load(visit_record);
-  is_loaded_ = is_rule_enforced("store.restart_marks_new_locations");
+  if (status.ok() && is_rule_enforced("store.restart_marks_new_locations")) {
+    for (const PackId pack_id : table_.list_packs()) {
+      table_.mark_tail({pack_id, get_old_object_count(pack_id)});
+    }
+  }
   if (!status.ok()) {
     if (!absl::IsNotFound(status)) spdlog::warn("the marks of puts are lost: error={}", status);
     all_marked_epoch_ = every_epoch;
     unused_keys_.clear();
     file_.discard();
   }
+  durable_position_ = get_newest_position();
   file_.start_writing();
 }
 
@@ -50,7 +55,7 @@ Task<bool> PutMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
       old_object_counts_[location.pack_id] = location.ordinal;
     } else {
       table_.mark(location);
-      confirmed_count_ = ++marked_count_;
+      ++marked_count_;
     }
   }
   co_return kind == MarkRecordKind::old_packs || kind == MarkRecordKind::locations;
@@ -78,12 +83,13 @@ void PutMarks::mark_all(GcEpoch epoch) {
 
 void PutMarks::record_rollback(GcEpoch epoch) {
   rollback_epoch_ = std::max(rollback_epoch_, epoch);
+  // Once etcd has this position, a restart that lacks the record finds the rollback again.
+  durable_position_ = std::max(durable_position_, {epoch, UINT64_MAX});
   append_epoch_record();
 }
 
 void PutMarks::restart_file() {
-  is_loaded_ = false;
-  marked_count_ = confirmed_count_ = 0;
+  marked_count_ = 0;
   unsaved_locations_.clear();
   old_object_counts_.clear();
   unused_keys_.clear();
@@ -106,9 +112,13 @@ void PutMarks::append_epoch_record() {
   }
 }
 
+uint32_t PutMarks::get_old_object_count(PackId pack_id) const {
+  const auto pack = old_object_counts_.find(pack_id);
+  return pack == old_object_counts_.end() ? 0 : pack->second;
+}
+
 bool PutMarks::is_old(const Location& location) const {
-  const auto pack = old_object_counts_.find(location.pack_id);
-  return pack != old_object_counts_.end() && location.ordinal < pack->second;
+  return location.ordinal < get_old_object_count(location.pack_id);
 }
 
 void PutMarks::mark(const Location& location) {
@@ -125,9 +135,9 @@ Task<Status> PutMarks::wait_until_durable() {
   // The sender publishes a root that the cycle's walk does not see, so only this mark protects the
   // object from the sweep of a later process.
   if (!is_rule_enforced("store.save_marks_before_replying")) co_return Status();
-  const PutMarkPosition position{table_.get_epoch(), marked_count_};
+  const PutMarkPosition position = get_newest_position();
   VARVE_CO_RETURN_IF_ERROR(co_await file_.wait_until_durable());
-  if (get_position() < position) confirmed_count_ = position.mark_count;
+  durable_position_ = std::max(durable_position_, position);
   co_return Status();
 }
 

@@ -33,20 +33,23 @@ class PutMarks {
   // Omits the marks that a rollback has lost. The holders of a stripe restore those for each other,
   // and would otherwise spread a mark to every stripe of this node's groups.
   bool has_mark(const Location& location) const {
-    return table_.get_epoch() <= all_marked_epoch_ || table_.is_marked(location) ||
-           (is_loaded_ && !is_old(location));
+    return table_.get_epoch() <= all_marked_epoch_ || table_.is_marked(location);
   }
   bool are_all_marked() const {
     return table_.get_epoch() <= std::max(all_marked_epoch_, rollback_epoch_);
   }
-  PutMarkPosition get_position() const {
-    return {table_.get_epoch(), are_all_marked() ? UINT64_MAX : confirmed_count_};
-  }
+  // Covers every put and probe that has returned. Only a rollback or damage makes a restart lower
+  // it.
+  PutMarkPosition get_position() const { return durable_position_; }
 
  private:
   static constexpr GcEpoch every_epoch{INT64_MAX};
 
   Task<bool> load_record(MarkRecordKind kind, MarkFile::Words words);
+  PutMarkPosition get_newest_position() const {
+    return {table_.get_epoch(), are_all_marked() ? UINT64_MAX : marked_count_};
+  }
+  uint32_t get_old_object_count(PackId pack_id) const;
   bool is_old(const Location& location) const;
   void restart_file();
   void append_epoch_record();
@@ -56,11 +59,9 @@ class PutMarks {
   GcEpoch all_marked_epoch_ = every_epoch;
   GcEpoch rollback_epoch_{};
   absl::flat_hash_map<PackId, uint32_t> old_object_counts_;
-  bool is_loaded_ = false;  // An earlier process observed the current epoch.
   std::vector<uint64_t> unsaved_locations_;
-  // The old locations that were marked in this epoch, and those whose requests may have returned.
-  uint64_t marked_count_ = 0;
-  uint64_t confirmed_count_ = 0;
+  uint64_t marked_count_ = 0;  // The old locations that were marked in this epoch.
+  PutMarkPosition durable_position_;
   MarkFile file_;
   UnusedKeys unused_keys_{file_};
 };

@@ -53,8 +53,7 @@ Task<> release_filters(PeerFilters filters) {
 
 }  // namespace
 
-Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_partitions,
-                                         PeerFilterFetcher fetch_peer_filters) {
+Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PeerFilterFetcher fetch_peer_filters) {
   co_await saved_marks_.wait_until_loaded();
   VARVE_CO_ASSIGN_OR_RETURN(const auto subscription, saved_marks_.get_complete_subscription(epoch));
   if (put_marks_.are_all_marked()) {
@@ -66,8 +65,7 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PartitionSet deferred_pa
     VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await table_.save()));
     co_return co_await saved_marks_.save_sweep_progress(epoch, result);
   };
-  const PartitionSet partitions =
-      subscription->partitions & ~result.swept_partitions & ~deferred_partitions;
+  const PartitionSet partitions = subscription->partitions & ~result.swept_partitions;
   if (partitions.none()) co_return result;
   const uint64_t objects_per_checkpoint =
       std::max(table_.get_live_count() / checkpoints_per_sweep, min_objects_per_checkpoint);

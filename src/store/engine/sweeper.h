@@ -12,8 +12,7 @@ class Sweeper {
   Sweeper(PackTable& table, IndexReader& index, const PutMarks& put_marks, SavedMarks& saved_marks)
       : table_(table), index_(index), put_marks_(put_marks), saved_marks_(saved_marks) {}
 
-  Task<Result<SweepResult>> sweep(GcEpoch epoch, PartitionSet deferred_partitions,
-                                  PeerFilterFetcher fetch_peer_filters);
+  Task<Result<SweepResult>> sweep(GcEpoch epoch, PeerFilterFetcher fetch_peer_filters);
 
  private:
   Task<Status> sweep_range(std::shared_ptr<const Subscription> subscription,

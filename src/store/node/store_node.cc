@@ -1,7 +1,5 @@
 #include "store/node/store_node.h"
 
-#include "base/safety_rule.h"
-#include "meta/transactions.h"
 #include "store/repair/repairer.h"
 #include "store/repair/store_scrubber.h"
 #include "store/server/record_publisher.h"
@@ -12,8 +10,7 @@ namespace varve::store {
 struct StoreNode::Components {
   Components(meta::NodeContext context, StoreNodeOptions node_options,
              std::unique_ptr<LocalStore> local_store)
-      : meta(context.meta),
-        options(std::move(node_options)),
+      : options(std::move(node_options)),
         store(std::move(local_store)),
         placement(context.meta),
         refill_guard(context, *store, options),
@@ -60,8 +57,6 @@ struct StoreNode::Components {
     co_return report;
   }
 
-  meta::MetaStore& meta;
-  GcEpoch start_epoch{};  // No earlier process knew of a later one.
   StoreNodeOptions options;
   std::unique_ptr<LocalStore> store;
   PlacementView placement;
@@ -83,10 +78,10 @@ Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext conte
   VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
                             co_await LocalStore::open(context.runtime, options.local_store));
   auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision start_revision,
-                            co_await components->publisher.start(components->refill_guard));
-  components->start_epoch = static_cast<GcEpoch>(start_revision);
-  components->store->enable_collection(components->start_epoch);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::Revision start_revision,
+      co_await components->publisher.start(components->refill_guard, components->stripes.repairer));
+  components->store->enable_collection(static_cast<GcEpoch>(start_revision));
   components->service.register_handlers(server);
   server.register_message_handler<StoreReportRequest>(
       get_store_report_method, std::bind_front(&Components::create_report, components.get()));
@@ -116,27 +111,6 @@ std::vector<PartitionIndex> StoreNode::get_held_partitions() const {
 Task<uint64_t> StoreNode::check_swept_locators(SweepResult& sweep,
                                                LiveBlockFinder find_live_blocks) {
   return components_->scrubber.check_swept_locators(sweep, std::move(find_live_blocks));
-}
-
-Task<Result<PartitionSet>> StoreNode::list_unmerged_partitions(GcEpoch epoch) {
-  PartitionSet partitions;
-  if (epoch > components_->start_epoch || !is_rule_enforced("store.sweep_follows_comparison")) {
-    co_return partitions;
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(const auto records, co_await meta::list_messages<InventoryRecord>(
-                                                    components_->meta, inventory_key_prefix));
-  const PartitionInventory& own_inventory = components_->admission.get_inventory();
-  for (const InventoryRecord& record : records) {
-    if (!components_->placement.get_table()->members.contains(NodeId{record.node_id()})) continue;
-    VARVE_CO_ASSIGN_OR_RETURN(const PartitionInventory inventory, parse_inventory(record));
-    for (const auto& [partition, entry] : inventory) {
-      const auto own = own_inventory.find(partition);
-      if (own == own_inventory.end()) continue;
-      const TableVersion version = std::max(own->second.restart_version, own->second.loss_version);
-      if (entry.synchronized_version <= version) partitions.set(partition);
-    }
-  }
-  co_return partitions;
 }
 
 }  // namespace varve::store

@@ -26,9 +26,6 @@ class StoreNode {
   DirectReadPlanner get_direct_read_planner();
   // The partitions of which this node may hold objects, as an owner or otherwise; ascending.
   std::vector<PartitionIndex> get_held_partitions() const;
-  // Returns the partitions in which a rollback could have erased marks of epoch, and whose other
-  // holders have yet to repeat their recent puts and probes.
-  Task<Result<PartitionSet>> list_unmerged_partitions(GcEpoch epoch);
   // Drops the sampled locators whose stripes are gone, and copies the duplicates to all owners.
   // A partition in which a live block loses its only locator leaves sweep.intact_partitions.
   // Returns how many sampled live blocks cannot be decoded without lost nodes.

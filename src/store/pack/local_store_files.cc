@@ -144,16 +144,17 @@ Task<Status> StoreFiles::open() {
                          index);
   };
   for (size_t index = 0; index < space_.size(); ++index) {
-    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::temporary, index));
+    for (const FileKind kind : {FileKind::temporary, FileKind::journal}) {
+      VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
+    }
     if (!is_new && has_new_numbers && space_.size() > 1) {
       VARVE_CO_RETURN_IF_ERROR(
           ignore_full_device(co_await save_identity(index, space_.size(), first_pack_number_)));
     }
     if (index == 0 && !is_new) continue;
     // Derived files are valid only in the first directory of an unchanged set.
-    for (const FileKind kind :
-         {FileKind::manifest, FileKind::table, FileKind::run, FileKind::reserve_file,
-          FileKind::journal, FileKind::marks, FileKind::pack_list}) {
+    for (const FileKind kind : {FileKind::manifest, FileKind::table, FileKind::run,
+                                FileKind::reserve_file, FileKind::marks, FileKind::pack_list}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
     if (!is_new || space_.size() == 1) continue;

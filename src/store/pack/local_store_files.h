@@ -20,7 +20,7 @@ enum class FileKind : uint32_t {
   table,
   run,
   pack,
-  journal,
+  journal,  // Only earlier releases write it.
   marks,
   pack_list,
   replacement

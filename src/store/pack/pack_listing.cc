@@ -24,7 +24,8 @@ class PackScanner {
     if (listing_.file_size < io_alignment) co_return listing_;
     const Result<Buffer> first_bytes = co_await read_with_retries(file_, 0, sizeof(ExtentHeader));
     if (first_bytes.ok()) adopt_salt(*first_bytes);
-    if (co_await read_footer()) {
+    listing_.has_footer = co_await read_footer();
+    if (listing_.has_footer) {
       listing_.intact_length = listing_.file_size;
     } else {
       VARVE_CO_RETURN_IF_ERROR(co_await scan_extents());

@@ -11,6 +11,7 @@ struct PackListing {
   // Set if something before the last extent is invalid, or if a sector is unreadable. A torn write
   // causes neither.
   bool has_damage = false;
+  bool has_footer = false;
 };
 
 // Lists a pack from its footer. Without an intact footer it verifies every extent and record, and

@@ -229,6 +229,16 @@ void PackTable::mark(const Location& location) {
   pack.marked.insert(location.ordinal, pack.object_count);
 }
 
+void PackTable::mark_tail(const Location& first) {
+  PackState& pack = packs_.at(first.pack_id);
+  if (first.ordinal >= pack.object_count) return;
+  if (std::exchange(pack.marked_epoch, epoch_) != epoch_) pack.marked = {};
+  std::vector<uint64_t>& words = pack.marked.words;
+  words.resize(divide_rounding_up(pack.object_count, 64));
+  words[first.ordinal / 64] |= UINT64_MAX << (first.ordinal % 64);
+  std::fill(words.begin() + first.ordinal / 64 + 1, words.end(), UINT64_MAX);
+}
+
 bool PackTable::is_marked(const Location& location) const {
   const PackState* pack = find_pack(location.pack_id);
   return pack != nullptr && pack->marked_epoch == epoch_ && pack->marked.contains(location.ordinal);

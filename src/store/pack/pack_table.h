@@ -107,6 +107,8 @@ class PackTable {
   // Marks as deleted one of two copies of an object; the other inherits its mark.
   void supersede(const Location& old_location, const Location& new_location);
   void mark(const Location& location);
+  // Marks the pack's objects from first.ordinal on.
+  void mark_tail(const Location& first);
   bool is_marked(const Location& location) const;
 
   // A newer epoch clears all marks.

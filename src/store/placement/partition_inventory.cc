@@ -20,7 +20,6 @@ Result<PartitionInventory> parse_inventory(const InventoryRecord& record) {
                                    TableVersion{record.loss_versions(index)}};
     if (record.restart_versions_size() > 0) {
       inventory_entry.restart_version = TableVersion{record.restart_versions(index)};
-      inventory_entry.comparison_start = PutTimestamp{record.comparison_start()};
     }
     inventory.emplace_hint(inventory.end(), record.partitions(index), inventory_entry);
   }
@@ -32,10 +31,6 @@ void serialize_inventory(const PartitionInventory& inventory, InventoryRecord& r
     record.add_partitions(partition);
     record.add_synchronized_versions(get_value(inventory_entry.synchronized_version));
     record.add_loss_versions(get_value(inventory_entry.loss_version));
-    record.add_restart_versions(get_value(inventory_entry.restart_version));
-    if (inventory_entry.restart_version != TableVersion{}) {
-      record.set_comparison_start(get_value(inventory_entry.comparison_start));
-    }
   }
 }
 

@@ -37,8 +37,7 @@ struct InventoryEntry {
 
   TableVersion synchronized_version{};
   TableVersion loss_version{};
-  TableVersion restart_version{};
-  PutTimestamp comparison_start{};  // The same in all entries that have a restart_version.
+  TableVersion restart_version{};  // Only a node of the previous release reports it.
 };
 
 using PartitionInventory = std::map<PartitionIndex, InventoryEntry>;

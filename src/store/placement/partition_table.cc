@@ -9,18 +9,17 @@ namespace varve::store {
 namespace {
 
 void add_repair_states(std::span<const PartitionEntry> entries, PartitionTableRecord& record) {
-  using Key = std::tuple<uint32_t, TableVersion, PutTimestamp>;
+  using Key = std::tuple<uint32_t, TableVersion>;
   std::map<Key, PartitionTableRecord::RepairState*> states;
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     const PartitionEntry& entry = entries[partition];
-    const Key key(entry.lost_copy_count, entry.restart_version, entry.comparison_start);
+    const Key key(entry.lost_copy_count, entry.restart_version);
     if (key == Key()) continue;
     PartitionTableRecord::RepairState*& state = states[key];
     if (state == nullptr) {
       state = record.add_repair_states();
       state->set_lost_copy_count(entry.lost_copy_count);
       state->set_restart_version(get_value(entry.restart_version));
-      state->set_comparison_start(get_value(entry.comparison_start));
     }
     state->add_partitions(partition);
   }
@@ -67,7 +66,6 @@ Result<PartitionTable> PartitionTable::parse(const meta::KeyValue& entry) {
       PartitionEntry& partition_entry = table.entries[partition];
       partition_entry.lost_copy_count = state.lost_copy_count();
       partition_entry.restart_version = TableVersion{state.restart_version()};
-      partition_entry.comparison_start = PutTimestamp{state.comparison_start()};
     }
   }
   if (record.writes_stripes()) table.layout = BlockLayout::stripes;

@@ -8,7 +8,6 @@
 #include "base/ids.h"
 #include "meta/meta_store.h"
 #include "store/partition.h"
-#include "store/put_timestamp.h"
 #include "store/record_key.h"
 
 namespace varve::store {
@@ -48,10 +47,9 @@ struct PartitionEntry {
   // About how many copies were lost since the last complete repair. It orders the repairs, and is
   // the only history of a table without a ledger.
   uint32_t lost_copy_count = 0;
-  // When a holder last restarted, and so may have been rolled back. Each holder that was
-  // synchronized earlier copies the objects of the puts from comparison_start on.
+  // When a holder last restarted with the previous release, which cannot rule out a rollback. Each
+  // holder that was synchronized earlier copies all its objects to the owners.
   TableVersion restart_version{};
-  PutTimestamp comparison_start{};
 };
 
 // How new blocks are stored.

@@ -33,12 +33,6 @@ class PlacementView {
   // The newest version that this loop has read or observed.
   TableVersion get_newest_version() const { return newest_version_; }
 
-  void observe_timestamp(PutTimestamp timestamp) {
-    newest_timestamp_ = std::max(newest_timestamp_, timestamp);
-  }
-  // Read it once for all requests of an operation.
-  PutTimestamp get_newest_timestamp() const { return newest_timestamp_; }
-
   bool is_node_full(NodeId id) const { return full_node_ids_.contains(id); }
   // Counts only the members that are not draining. The key of a node that has left stays.
   bool has_full_nodes() const;
@@ -50,7 +44,6 @@ class PlacementView {
 
   std::shared_ptr<const PartitionTable> table_ = std::make_shared<PartitionTable>();
   TableVersion newest_version_{};
-  PutTimestamp newest_timestamp_{};
   std::set<NodeId> full_node_ids_;
   meta::PrefixWatcher table_watcher_;
   meta::PrefixWatcher full_node_watcher_;

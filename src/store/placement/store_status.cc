@@ -186,7 +186,7 @@ class StatusBuilder {
   StoreStatus status_;
   RedundancySummary summary_;
   PartitionSet is_pending_;
-  PartitionSet is_unverified_;  // A holder has reported a restart, which may be a rollback.
+  PartitionSet is_unverified_;  // A holder has restarted with the previous release.
   std::map<PartitionIndex, std::vector<NodeId>> non_owners_;   // Members that hold the partition.
   std::set<std::pair<PartitionIndex, NodeId>> spread_copies_;  // See StoreReport.
   size_t stranded_partition_count_ = 0;

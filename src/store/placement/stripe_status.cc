@@ -66,7 +66,8 @@ GroupSet list_pending_groups(const PartitionTable& table, const StoreNodeStatus&
   return groups;
 }
 
-// Returns the members that have yet to compare the group. A restart may have been a rollback.
+// Returns the members that have yet to compare the group. They may have lost put marks in a
+// rollback, or have restarted with the previous release.
 NodeList list_unverified_members(const PartitionTable& table, GroupIndex index,
                                  const ClusterHoldings& holdings) {
   NodeList ids;

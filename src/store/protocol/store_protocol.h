@@ -5,6 +5,7 @@
 #include "store/local_store_types.h"
 #include "store/object_store.h"
 #include "store/placement/partition_table.h"
+#include "store/protocol/durable_offset.h"
 
 namespace varve::store {
 
@@ -22,54 +23,60 @@ inline constexpr size_t max_list_length = 4096;
 // Keeps the response to a get of the largest objects below max_rpc_body_size.
 inline constexpr size_t max_get_count = 32;
 
-struct StoreRequestHeader {
-  static constexpr uint8_t metadata_kind = 1, repair_kind = 2;
+// The bits of StoreRequestHeader::flags.
+enum StoreRequestFlag : uint8_t {
+  // The response to a put or probe has a ResponseOffset, and does not wait for etcd.
+  accepts_offset_flag = 1,
+};
 
-  void set_classes(ObjectClass object_class, Priority new_priority) {
-    const bool is_block = object_class == ObjectClass::block;
-    kind = is_block ? 0 : metadata_kind;
-    if (new_priority == Priority::repair) kind = repair_kind;
-    is_awaited_block = is_block && new_priority == Priority::client ? 1 : 0;
-    priority = new_priority;
-  }
-  bool has_valid_classes() const {
-    return kind <= repair_kind && get_value(priority) < priority_count;
-  }
+struct StoreRequestHeader {
+  bool has_valid_priority() const { return get_value(priority) < priority_count; }
   ObjectClass get_object_class() const {
-    return kind == metadata_kind ? ObjectClass::metadata : ObjectClass::block;
+    return is_metadata == 1 ? ObjectClass::metadata : ObjectClass::block;
   }
-  Priority get_priority() const { return kind == repair_kind ? Priority::repair : priority; }
 
   uint8_t version = store_protocol_version;
-  // Nodes of cluster version 1 know only these two of the classes' fields.
-  uint8_t kind = 0;
-  uint8_t is_awaited_block = 0;
-  uint8_t awaits_published_mark = 0;  // The node replies once etcd has its write mark.
-  TableVersion table_version{};       // By which the request was routed.
+  uint8_t is_metadata = 0;
+  uint8_t reserved_byte = 0;
+  // Unless it honours accepts_offset_flag, the node responds once etcd has its durable offset.
+  uint8_t awaits_publication = 0;
+  TableVersion table_version{};  // By which the request was routed.
   GcEpoch gc_epoch{};
-  uint64_t reserved = 0;  // Clients of cluster version 1 set it, and their timestamp is invalid.
-  PutTimestamp timestamp{};
+  std::array<uint64_t, 2> reserved_words{};
   NodeId node_id{};  // The receiver.
   Priority priority = Priority::client;
-  std::array<uint8_t, 3> padding{};
+  uint8_t flags = 0;
+  std::array<uint8_t, 2> padding{};
 };
 static_assert(sizeof(StoreRequestHeader) == 40);
 
-// A bit of StoreResponseHeader::has_timestamp. The node runs without one of its devices, so its
-// responses do not prove that it lacks a record.
-inline constexpr uint8_t excluded_device_flag = 2;
+// The bits of StoreResponseHeader::flags. Bit zero is reserved.
+enum StoreResponseFlag : uint8_t {
+  // The node runs without one of its devices, so its responses do not prove that it lacks a record.
+  excluded_device_flag = 2,
+  // A ResponseOffset precedes the payload.
+  has_offset_flag = 4,
+};
 
 struct StoreResponseHeader {
   uint8_t version = store_protocol_version;
-  uint8_t is_table_stale = 0;    // The request was refused and the response has no payload.
-  uint8_t is_busy = 0;           // The node has recently served requests other than repair.
-  uint8_t has_timestamp = 0;     // From cluster version 2 on.
+  uint8_t is_table_stale = 0;  // The request was refused and the response has no payload.
+  uint8_t is_busy = 0;         // The node has recently served requests other than repair.
+  uint8_t flags = 0;
   TableVersion table_version{};  // The newest that the node knows of.
-  uint64_t process_id = 0;       // Random, or zero if it is unknown.
-  PutTimestamp timestamp{};      // The newest that the node knows of.
-  uint64_t headroom_bytes = 0;   // As in StoreUsage.
+  ProcessId process_id{};
+  uint64_t reserved_word = 0;
+  uint64_t headroom_bytes = 0;  // As in StoreUsage.
 };
 static_assert(sizeof(StoreResponseHeader) == 32);
+
+// Covers the copies and the marks that the response acknowledges.
+struct ResponseOffset {
+  uint32_t shard_index = 0;
+  uint32_t padding = 0;
+  DurableOffset offset;
+};
+static_assert(sizeof(ResponseOffset) == 32);
 
 template <typename Header>
 struct StoreMessage {

@@ -62,10 +62,10 @@ Task<Result<CopyOutcome>> ObjectCopier::copy_to_node(NodeId id, TableVersion tab
     VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
         groups.size(), options_.repair_concurrency,
         [&](size_t index) { return send_batch(id, table_version, groups[index], outcome); }));
-    // These objects are recent on no other node, so the comparison that follows a restart of the
-    // receiver would not cover them.
+    // No root's offsets cover these copies, so the receiver could lose them without a report.
     if (!is_rule_enforced("store.repair_awaits_published_mark")) co_return outcome;
-    VARVE_CO_RETURN_IF_ERROR(co_await peers_.publish_write_mark(create_request(id, table_version)));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await peers_.publish_durable_offset(create_request(id, table_version)));
     if (peers_.get_restart_count(id) == restart_count) co_return outcome;
   }
 }

@@ -59,11 +59,7 @@ std::vector<std::vector<RangeReference>> order_ranges(const PartitionRepairs& re
   std::map<std::pair<uint32_t, uint32_t>, std::vector<RangeReference>> groups;
   for (const auto& [partition, repair] : repairs) {
     for (size_t index = 0; index < repair.ranges.size(); ++index) {
-      // A comparison is short, so it does not wait for the repair of a whole node.
-      const std::pair<uint32_t, uint32_t> key =
-          repair.comparison_start
-              ? std::pair(0U, 0U)
-              : std::pair(uint32_t{copy_count} - repair.lost_copy_count, repair.ranges[index].pass);
+      const std::pair key(uint32_t{copy_count} - repair.lost_copy_count, repair.ranges[index].pass);
       groups[key].push_back({partition, index});
     }
   }

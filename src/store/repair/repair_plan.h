@@ -42,10 +42,7 @@ struct PartitionRepair {
   uint64_t last_write_number = 0;  // The work includes the writes through this one.
   uint32_t lost_copy_count = 0;    // Zero for rebalancing.
   bool is_owner = false;
-  // Set if only the objects of puts from this timestamp on need copying.
-  std::optional<PutTimestamp> comparison_start;
-  std::optional<std::vector<Hash>> recent_hashes;  // Of those puts, ascending, once they are read.
-  uint64_t byte_count = 0;                         // An estimate.
+  uint64_t byte_count = 0;  // An estimate.
   std::vector<RepairRange> ranges;
 };
 using PartitionRepairs = std::map<PartitionIndex, PartitionRepair>;

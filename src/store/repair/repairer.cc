@@ -1,7 +1,5 @@
 #include "store/repair/repairer.h"
 
-#include <spdlog/spdlog.h>
-
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 
@@ -39,14 +37,6 @@ std::vector<PartitionSize> estimate_held_sizes(const LocalStore& store,
 std::span<const NodeId> get_receivers(const PartitionEntry& entry, size_t target) {
   const std::span<const NodeId> owners = entry.owners;
   return target == handoff_target ? owners : owners.subspan(target, 1);
-}
-
-HashPage select_page(std::span<const Hash> hashes, uint64_t cursor, size_t max_count) {
-  const auto first = std::ranges::lower_bound(hashes, cursor, {}, get_sort_key);
-  if (std::cmp_less_equal(hashes.end() - first, max_count)) return {{first, hashes.end()}, {}};
-  const auto end =
-      std::ranges::upper_bound(hashes, get_sort_key(first[max_count]), {}, get_sort_key);
-  return {{first, end}, end == hashes.end() ? std::nullopt : std::optional(get_sort_key(*end))};
 }
 
 }  // namespace
@@ -120,7 +110,6 @@ Task<> Repairer::repair_continuously() {
     const uint64_t addition_count = admission_.get_addition_count();
     plan_repairs(*table, co_await service_.wait_for_earlier_writes());
     const bool had_work = !repairs_.empty() || !emptied_partitions_.empty();
-    co_await read_recent_hashes();
     for (std::vector<RangeReference>& ranges : order_ranges(repairs_, context_.node_id)) {
       const uint64_t sent_bytes = copier_.get_sent_bytes();
       co_await repair_ranges(*table, std::move(ranges));
@@ -142,7 +131,6 @@ void Repairer::plan_repairs(const PartitionTable& table,
   std::vector<PartitionSize> sizes;
   for (const auto& [partition, inventory_entry] : admission_.get_inventory()) {
     const PartitionEntry& entry = table.entries[partition];
-    // A restart does not invalidate a copy in progress; a comparison follows it.
     const auto previous = repairs_.find(partition);
     if (previous != repairs_.end()) {
       if (previous->second.table_version >= entry.change_version) continue;
@@ -164,39 +152,10 @@ void Repairer::plan_repairs(const PartitionTable& table,
       // The rate of earlier handoffs, which are small, says nothing about this repair.
       if (is_owner) rate_ = {};
     }
-    PartitionSize size;
-    if (is_owner && inventory_entry.synchronized_version >= entry.change_version) {
-      repair.comparison_start = entry.comparison_start;
-    } else {
-      if (sizes.empty()) sizes = estimate_held_sizes(store_, admission_.get_inventory());
-      size = sizes[partition];
-    }
+    if (sizes.empty()) sizes = estimate_held_sizes(store_, admission_.get_inventory());
+    const PartitionSize size = sizes[partition];
     repair.byte_count = size.byte_count;
     repair.plan_ranges(partition, entry, context_.node_id, size.object_count);
-  }
-}
-
-Task<> Repairer::read_recent_hashes() {
-  PartitionSet partitions;
-  PutTimestamp timestamp{UINT64_MAX};
-  for (const auto& [partition, repair] : repairs_) {
-    if (!repair.comparison_start || repair.recent_hashes) continue;
-    partitions.set(partition);
-    timestamp = std::min(timestamp, *repair.comparison_start);
-  }
-  if (partitions.none()) co_return;
-  Result<HashesByPartition> hashes = co_await store_.list_recent_hashes(timestamp, partitions);
-  if (!hashes.ok()) {
-    spdlog::info("comparing whole partitions: count={} cause={}", partitions.count(),
-                 hashes.status());
-  }
-  for (auto& [partition, repair] : repairs_) {
-    if (!partitions[partition]) continue;
-    if (hashes.ok()) {
-      repair.recent_hashes = std::move((*hashes)[partition]);
-    } else {
-      repair.comparison_start.reset();
-    }
   }
 }
 
@@ -284,12 +243,8 @@ Task<Result<Repairer::Transfer>> Repairer::list_transfer(RangeReference range, T
                     .next_cursor = state.cursors[std::countr_zero(targets.to_ulong())]};
   std::optional<uint64_t>& cursor = transfer.next_cursor;
   while (cursor && transfer.hashes.size() < max_count) {
-    HashPage page;
-    if (repair.recent_hashes) {
-      page = select_page(*repair.recent_hashes, *cursor, max_count);
-    } else {
-      VARVE_CO_ASSIGN_OR_RETURN(page, co_await store_.list_partition(range.partition, *cursor));
-    }
+    VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
+                              co_await store_.list_partition(range.partition, *cursor));
     std::ranges::copy_if(page.hashes, std::back_inserter(transfer.hashes),
                          [&](const Hash& hash) { return state.keys.contains(hash); });
     cursor = page.next_cursor > state.keys.last_key ? std::nullopt : page.next_cursor;

@@ -44,7 +44,6 @@ class Repairer {
   Task<> adopt_unlisted_partitions();
   Task<> repair_continuously();
   void plan_repairs(const PartitionTable& table, StoreService::WriteNumber last_write_number);
-  Task<> read_recent_hashes();
   // Returns when each range is done or has failed, or the table has changed.
   Task<> repair_ranges(const PartitionTable& table, std::vector<RangeReference> ranges);
   // Removes ranges from queue until their transfers have the hashes of one step.

@@ -69,8 +69,7 @@ Task<Result<StoreScrubResponse>> StoreScrubber::handle_request(StoreScrubRequest
 
 Task<> StoreScrubber::run_requested_scrub(StoreScrubRequest request, RequestedScrub& scrub) {
   if (request.phase() == SCRUB_PHASE_VERIFY_PACKS) {
-    scrub.result = co_await verify_packs(options_.requested_scrub_bytes_per_second,
-                                         !request.has_locator_phase());
+    scrub.result = co_await verify_packs(options_.requested_scrub_bytes_per_second);
   } else if (request.phase() == SCRUB_PHASE_CHECK_LOCATORS) {
     scrub.result = co_await check_locators();
   } else {
@@ -91,15 +90,15 @@ Task<> StoreScrubber::scrub_periodically() {
     const uint64_t required_rate =
         store_.get_usage().stored_bytes / std::max<uint64_t>(interval / 2s, 1);
     Result<StoreScrubResponse> result =
-        co_await verify_packs(std::max(required_rate, options_.periodic_scrub_bytes_per_second),
-                              /*checks_locators=*/true);
+        co_await verify_packs(std::max(required_rate, options_.periodic_scrub_bytes_per_second));
+    // Before the check of the copies, which would bring back what other owners have yet to drop.
+    if (result.ok()) result = co_await check_locators();
     if (result.ok()) result = co_await check_copies();
     spdlog::info("periodic scrub ended: node_id={} status={}", context_.node_id, result.status());
   }
 }
 
-Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_second,
-                                                             bool checks_locators) {
+Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_second) {
   const StoreUsage usage = store_.get_usage();
   const uint64_t initial_damaged_count = admission_.get_damaged_copy_count();
   VARVE_CO_ASSIGN_OR_RETURN(const LossReport report, co_await store_.scrub(bytes_per_second));
@@ -110,9 +109,6 @@ Task<Result<StoreScrubResponse>> StoreScrubber::verify_packs(uint64_t bytes_per_
   response.set_verified_bytes(usage.live_bytes);
   response.set_damaged_copy_count(admission_.get_damaged_copy_count() - initial_damaged_count);
   co_await restore_damaged_copies(response);
-  // Before the check of the copies, which would bring back what other owners have yet to drop.
-  if (checks_locators)
-    VARVE_CO_RETURN_IF_ERROR(co_await stripes_.locator_scrubber.scrub_locators());
   co_return response;
 }
 
@@ -192,8 +188,8 @@ Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,
   co_return undecodable_keys.size();
 }
 
-// A deferred sweep overlaps the collection of stripes, which may have dropped the stripe of a
-// sampled locator: after copying its block, or because that was a false positive of the sweep.
+// A restarted node's sweep overlaps the collection of stripes, which may have dropped the stripe of
+// a sampled locator: after copying its block, or because that was a false positive of the sweep.
 Task<std::vector<Hash>> StoreScrubber::select_required_locators(
     std::vector<Hash> keys, const LiveBlockFinder& find_live_blocks) {
   if (keys.empty()) co_return keys;

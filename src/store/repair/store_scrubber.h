@@ -29,7 +29,7 @@ class StoreScrubber {
   Task<Result<StoreScrubResponse>> handle_request(StoreScrubRequest request);
   Task<> run_requested_scrub(StoreScrubRequest request, RequestedScrub& scrub);
   Task<> scrub_periodically();
-  Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second, bool checks_locators);
+  Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second);
   Task<Result<StoreScrubResponse>> check_locators();
   Task<Result<StoreScrubResponse>> check_copies();
   // Returns the locator keys whose blocks are live and have no other local record.

@@ -1,1 +1,1 @@
-varve_add_library(varve_store_client varve_store_controller varve_store_engine)
+varve_add_library(varve_store_client varve_store_compat varve_store_controller varve_store_engine)

@@ -29,6 +29,8 @@ Status PartitionAdmission::load_record(const InventoryRecord& record) {
   VARVE_ASSIGN_OR_RETURN(NodeHoldings holdings, NodeHoldings::parse(record, {}));
   losses_ = std::move(holdings.losses);
   inventory_ = std::move(holdings.partitions);
+  // The first start after the previous release reports a loss, which includes any restart.
+  for (auto& [partition, inventory_entry] : inventory_) inventory_entry.restart_version = {};
   has_returned_device_ = !options_.has_excluded_device &&
                          (record.has_excluded_device() || record.has_returned_device());
   return {};
@@ -36,13 +38,6 @@ Status PartitionAdmission::load_record(const InventoryRecord& record) {
 
 void PartitionAdmission::report_startup_finding(const StartupFinding& finding) {
   if (finding.loss_cause) report_unknown_losses(*finding.loss_cause);
-  unpublished_restart_ = finding.comparison_start;
-  for (const auto& [partition, inventory_entry] : inventory_) {
-    if (unpublished_restart_ &&
-        inventory_entry.has_unrecorded_restart(placement_.get_table()->entries[partition])) {
-      unpublished_restart_ = std::min(*unpublished_restart_, inventory_entry.comparison_start);
-    }
-  }
   observe_store();
   // The directories may include one that the previous process did not list, or left out unrecorded.
   has_returned_device_ |= damaged_partitions_.all() && !options_.has_excluded_device &&
@@ -112,10 +107,7 @@ void PartitionAdmission::release_partition(PartitionIndex partition) {
   if (is_rule_enforced("store.release_follows_loss_report")) observe_store();
   const InventoryEntry& inventory_entry = inventory_.at(partition);
   const PartitionEntry& entry = placement_.get_table()->entries[partition];
-  if (has_unpublished_loss(partition) || inventory_entry.has_unrecorded_loss(entry) ||
-      inventory_entry.has_unrecorded_restart(entry)) {
-    return;
-  }
+  if (has_unpublished_loss(partition) || inventory_entry.has_unrecorded_loss(entry)) return;
   inventory_.erase(partition);
   admitted_partitions_.reset(partition);
   has_inventory_changed_ = true;
@@ -239,12 +231,6 @@ void PartitionAdmission::apply_pending_changes(const PartitionTable& table) {
     }
   }
   requested_partitions_.reset();
-  // The departure of a node that is not a member has caused a repair of all its partitions.
-  if (!unpublished_restart_ || !table.members.contains(context_.node_id)) return;
-  for (auto& [partition, inventory_entry] : inventory_) {
-    inventory_entry.restart_version = table.version;
-    inventory_entry.comparison_start = *unpublished_restart_;
-  }
 }
 
 // Adds the unpublished losses, and forgets those that the ledger has counted: the controller that
@@ -309,7 +295,6 @@ std::optional<InventoryRecord> PartitionAdmission::begin_publication(const Parti
 
 void PartitionAdmission::confirm_publication() {
   const Publication publication = std::exchange(publication_, {});
-  unpublished_restart_.reset();
   store_.confirm_losses(publication.loss_count);
   admitted_partitions_ = publication.held_partitions & get_held_partition_set();
 }

@@ -121,7 +121,6 @@ class PartitionAdmission {
   bool has_failed_device_ = false;
   bool has_returned_device_ = false;
   bool is_adoption_finished_ = false;
-  std::optional<PutTimestamp> unpublished_restart_;  // Its comparison start.
   TaskGroup tasks_;
 };
 

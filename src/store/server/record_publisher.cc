@@ -4,6 +4,7 @@
 
 #include "meta/gc_epoch.h"
 #include "meta/transaction_runner.h"
+#include "store/server/stripe_repairer.h"
 
 namespace varve::store {
 
@@ -28,25 +29,26 @@ RecordPublisher::RecordPublisher(meta::NodeContext context, LocalStore& store,
       admission_(admission),
       offsets_(offsets),
       inventory_key_(get_inventory_key(context.node_id)),
-      mark_key_(fmt::format("store/marks/{}", get_value(context.node_id))),
+      mark_key_(get_published_offset_key({context.node_id})),
       full_key_(fmt::format("{}{}", full_node_key_prefix, get_value(context.node_id))) {}
 
-Task<Result<meta::Revision>> RecordPublisher::start(RefillGuard& refill_guard) {
+Task<Result<meta::Revision>> RecordPublisher::start(RefillGuard& refill_guard,
+                                                    StripeRepairer& stripe_repairer) {
   Status status;
-  while (absl::IsUnavailable(status = co_await load_records(refill_guard))) {
+  while (absl::IsUnavailable(status = co_await load_records(refill_guard, stripe_repairer))) {
     co_await sleep_for(etcd_retry_delay);
   }
   if (!status.ok()) co_return status;
   std::optional<meta::Revision> revision;
   while (!(revision = co_await publish_records())) co_await sleep_for(conflict_retry_delay);
   has_started_ = true;
-  offsets_.finish_startup();
   tasks_.spawn(publish_periodically());
   admission_.finish_startup();
   co_return *revision;
 }
 
-Task<Status> RecordPublisher::load_records(RefillGuard& refill_guard) {
+Task<Status> RecordPublisher::load_records(RefillGuard& refill_guard,
+                                           StripeRepairer& stripe_repairer) {
   VARVE_CO_RETURN_IF_ERROR(co_await placement_.refresh());
   const std::vector<std::string> keys{inventory_key_, mark_key_, full_key_, meta::gc_epoch_key,
                                       refill_key};
@@ -65,10 +67,15 @@ Task<Status> RecordPublisher::load_records(RefillGuard& refill_guard) {
                                !admission_.get_inventory().empty();
   VARVE_CO_RETURN_IF_ERROR(co_await refill_guard.admit_store(entries[refill_key], has_other_store));
 
-  const StartupFinding finding = check_store_at_startup(store_, mark);
+  const auto gc_epoch = static_cast<GcEpoch>(entries[meta::gc_epoch_key].revision);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const StartupFinding finding,
+      co_await check_store_at_startup(context_.meta, {context_.node_id}, store_, mark, gc_epoch));
+  revisions_[mark_key_] = finding.record_revision;
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
-  store_.observe_epoch(static_cast<GcEpoch>(entries[meta::gc_epoch_key].revision));
-  offsets_.load_record(mark);
+  store_.observe_epoch(gc_epoch);
+  offsets_.load_record(mark.value, finding.recovered_offset);
+  if (finding.recovered_offset) stripe_repairer.restore_comparisons(inventory.value.stripes());
   admission_.report_startup_finding(finding);
   co_return Status();
 }
@@ -109,7 +116,7 @@ Task<std::optional<meta::Revision>> RecordPublisher::publish_records() {
   for (const meta::Transaction::Mutation& mutation : transaction.mutations) {
     revisions_[mutation.key] = mutation.value ? result.revision : meta::Revision{};
   }
-  offsets_.confirm_publication(result.revision);
+  offsets_.confirm_publication();
   admission_.confirm_publication();
   signal_.was_published.notify_all();
   co_return result.revision;
@@ -139,17 +146,14 @@ void RecordPublisher::handle_conflict(const meta::Transaction& transaction,
     if (key != mark_key_ || !has_changed) continue;
     const auto sent =
         std::ranges::find(transaction.mutations, key, &meta::Transaction::Mutation::key);
-    if (sent->value != current.value) handle_foreign_mark(current);
+    if (sent->value != current.value) handle_foreign_mark();
   }
 }
 
-void RecordPublisher::handle_foreign_mark(const meta::KeyValue& record) {
+void RecordPublisher::handle_foreign_mark() {
   if (!has_started_) {
-    // A late commit of this store's previous process is harmless.
-    const auto mark = meta::parse_versioned<WriteMarkRecord>(record);
-    if (!mark.ok() || StoreId{mark->value.store_id()} != store_.get_store_id()) {
-      admission_.report_unknown_losses("another process has just run under its id");
-    }
+    // The startup check has read the record after every commit of this store's previous process.
+    admission_.report_unknown_losses("another process has just run under its id");
     return;
   }
   // Replacing that record would let a restart of this store hide what only the other one holds.

@@ -13,8 +13,7 @@ struct StoreNodeOptions {
 
   // Repair progress goes to etcd at this interval, which grows in proportion beyond 50 nodes.
   Duration publish_interval = 500ms;
-  // The write mark goes to etcd at this interval while it changes. After a restart the peers
-  // compare the puts of about three intervals, and a put that lasts longer than one waits for etcd.
+  // The node publishes its durable offset and its pack list at this interval while they change.
   Duration write_mark_interval = 10s;
   // How long a write waits for etcd to record that this node holds its partition.
   Duration admission_timeout = 2s;

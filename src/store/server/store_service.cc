@@ -4,14 +4,21 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "store/compat/previous_release_sender.h"
+#include "store/protocol/stripe_protocol.h"
 #include "store/server/repair_progress.h"
 
 namespace varve::store {
 
 namespace {
 
-constexpr Duration requested_publication_timeout = 2s;
-constexpr Duration old_put_timeout = 200ms;
+constexpr Duration publication_timeout = 2s;
+
+bool acknowledges_copies(rpc::Method method) {
+  return method == put_objects_method || method == probe_objects_method ||
+         method == put_fragment_method || method == put_unused_fragment_method ||
+         method == probe_fragments_method;
+}
 
 }  // namespace
 
@@ -39,8 +46,8 @@ void StoreService::register_handlers(rpc::RpcServer& server) {
 
 void StoreService::register_handler(rpc::RpcServer& server, rpc::Method method,
                                     PayloadHandler handler) {
-  server.register_handler(method,
-                          std::bind_front(&StoreService::handle_request, this, std::move(handler)));
+  server.register_handler(
+      method, std::bind_front(&StoreService::handle_request, this, method, std::move(handler)));
 }
 
 Task<StoreService::WriteNumber> StoreService::wait_for_earlier_writes() {
@@ -51,49 +58,57 @@ Task<StoreService::WriteNumber> StoreService::wait_for_earlier_writes() {
   co_return number;
 }
 
-Task<Result<BufferChain>> StoreService::handle_request(const PayloadHandler& handler,
+Task<Result<BufferChain>> StoreService::handle_request(rpc::Method method,
+                                                       const PayloadHandler& handler,
                                                        rpc::RpcRequest rpc_request) {
   VARVE_CO_ASSIGN_OR_RETURN(Request request,
                             parse_store_message<StoreRequestHeader>(rpc_request.body));
   rpc_request.body = {};
-  if (request.header.reserved != 0) request.header.timestamp = {};
   // A replacement can have the address of a removed node, and would then count as two copies.
   if (request.header.node_id != context_.node_id && is_rule_enforced("store.requests_name_node")) {
     co_return make_error(StatusCode::kUnavailable, "a request for node_id={} reached node_id={}",
                          request.header.node_id, context_.node_id);
   }
-  if (!request.header.has_valid_classes()) {
-    co_return absl::InvalidArgumentError(
-        "the object class or the priority of the request is unknown");
+  if (!request.header.has_valid_priority()) {
+    co_return make_error(StatusCode::kInvalidArgument, "the request has the unknown priority={}",
+                         get_value(request.header.priority));
   }
-  store_.get_device_scheduler().record_request(request.header.get_priority());
+  store_.get_device_scheduler().record_request(request.header.priority);
   placement_.observe_version(request.header.table_version);
   Result<BufferChain> payload = co_await handler(request);
   admission_.observe_store();
+  const bool is_acknowledgement = payload.ok() && acknowledges_copies(method);
+  const bool has_offset = is_acknowledgement && (request.header.flags & accepts_offset_flag) != 0;
+  if (has_offset) {
+    const ResponseOffset offset{.offset = offsets_.get_durable_offset()};
+    payload->insert(payload->begin(), Buffer::copy_from(get_object_bytes(offset)));
+  } else if (is_acknowledgement && (request.header.awaits_publication != 0 ||
+                                    relies_on_unpublished_copies(method, request.header))) {
+    const Status status = co_await offsets_.publish_durable_offset(publication_timeout);
+    if (!status.ok()) payload = status;
+  }
   const bool is_table_stale = absl::IsFailedPrecondition(payload.status());
   if (!payload.ok() && !is_table_stale) co_return payload.status();
-  const uint8_t flags = has_excluded_device_ ? 1 | excluded_device_flag : 1;
-  const StoreResponseHeader header{.is_table_stale = is_table_stale,
-                                   .is_busy = store_.is_busy(),
-                                   .has_timestamp = offsets_.has_timestamps() ? flags : uint8_t{},
-                                   .table_version = placement_.get_newest_version(),
-                                   .process_id = process_id_,
-                                   .timestamp = store_.get_newest_timestamp(),
-                                   .headroom_bytes = store_.get_usage().headroom_bytes};
+  StoreResponseHeader header{.is_table_stale = is_table_stale,
+                             .is_busy = store_.is_busy(),
+                             .table_version = placement_.get_newest_version(),
+                             .process_id = offsets_.get_process_id(),
+                             .headroom_bytes = store_.get_usage().headroom_bytes};
+  if (has_offset) header.flags |= has_offset_flag;
+  if (has_excluded_device_) header.flags |= excluded_device_flag;
   co_return encode_store_message(header, std::move(payload).value_or(BufferChain()));
 }
 
 Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<EncodedObject> objects, parse_object_list(request.payload));
   request.payload = {};  // LocalStore::put releases the last references before it waits.
-  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, request.header.get_priority()));
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, request.header.priority));
   const std::vector<Hash> hashes = collect_hashes(objects);
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(
-      std::move(objects), request.header.get_object_class(), request.header.gc_epoch,
-      request.header.get_priority(), request.header.timestamp));
-  VARVE_CO_RETURN_IF_ERROR(co_await make_rollback_detectable(request.header));
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.put(std::move(objects),
+                                               request.header.get_object_class(),
+                                               request.header.gc_epoch, request.header.priority));
   co_return BufferChain();
 }
 
@@ -103,9 +118,9 @@ Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };
   const StoreRequestHeader& header = request.header;
-  auto lookup = header.get_priority() == Priority::repair && header.gc_epoch == GcEpoch{}
+  auto lookup = header.priority == Priority::repair && header.gc_epoch == GcEpoch{}
                     ? store_.contains(std::move(hashes))
-                    : store_.probe(std::move(hashes), header.gc_epoch, header.timestamp);
+                    : store_.probe(std::move(hashes), header.gc_epoch);
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<bool> is_present, co_await lookup);
   // Without this rule, an older locator of a block passes for a newer one, which is then dropped.
   if (!is_rule_enforced("stripe.locators_form_a_set")) {
@@ -113,32 +128,16 @@ Task<Result<BufferChain>> StoreService::probe_objects(Request& request) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto matches, co_await store_.find_by_prefix(hashes));
     for (const PrefixMatch& match : matches) is_present[match.hash_index] = true;
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await make_rollback_detectable(request.header));
   co_return BufferChain{encode_presence_list(is_present)};
-}
-
-// After a restart, the write mark in etcd reveals the loss of earlier copies, and the peers compare
-// the puts from comparison_start on. No copy that counts may fall between the two.
-Task<Status> StoreService::make_rollback_detectable(const StoreRequestHeader& header) {
-  if (header.awaits_published_mark != 0) {
-    co_return co_await offsets_.publish_write_mark(requested_publication_timeout);
-  }
-  if (header.get_priority() == Priority::repair ||
-      header.timestamp >= offsets_.get_comparison_start() ||
-      !is_rule_enforced("store.old_put_awaits_published_mark")) {
-    co_return Status();
-  }
-  // Puts go on without etcd: the client starts over with the timestamp of this response.
-  co_return co_await offsets_.publish_write_mark(old_put_timeout);
 }
 
 Task<Result<BufferChain>> StoreService::get_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes,
                             parse_hash_list(request.payload, max_get_count));
   count_requested_objects(hashes.size());
-  VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await store_.get_or_locate(
-                                              std::move(hashes), request.header.get_priority()));
-  if (request.header.get_priority() == Priority::repair) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto objects, co_await store_.get_or_locate(std::move(hashes), request.header.priority));
+  if (request.header.priority == Priority::repair) {
     uint64_t byte_count = 0;
     for (const EncodedObject& object : objects) byte_count += object.bytes.size();
     get_repaired_bytes_counter().Increment(static_cast<double>(byte_count));

@@ -52,11 +52,10 @@ class StoreService {
     MonotonicTime time = MonotonicTime::min();
   };
 
-  Task<Result<BufferChain>> handle_request(const PayloadHandler& handler,
+  Task<Result<BufferChain>> handle_request(rpc::Method method, const PayloadHandler& handler,
                                            rpc::RpcRequest rpc_request);
   Task<Result<BufferChain>> put_objects(Request& request);
   Task<Result<BufferChain>> probe_objects(Request& request);
-  Task<Status> make_rollback_detectable(const StoreRequestHeader& header);
   Task<Result<BufferChain>> get_objects(Request& request);
   void count_requested_objects(size_t object_count);
   // Returns kFailedPrecondition if the table that routed the write is stale.
@@ -70,7 +69,6 @@ class StoreService {
   PartitionAdmission& admission_;
   DurableOffsetPublisher& offsets_;
   const bool has_excluded_device_;
-  const uint64_t process_id_ = context_.runtime.get_random() | 1;
   uint64_t requested_object_count_ = 0;
   WriteNumber last_write_number_ = 0;
   std::vector<LastWrite> last_writes_ = std::vector<LastWrite>(partition_count);

@@ -4,7 +4,9 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "base/slices.h"
 #include "runtime/combinators.h"
+#include "store/client/restart_detector.h"
 #include "store/protocol/stripe_format.h"
 #include "store/server/store_service.h"
 
@@ -38,6 +40,19 @@ StripeRepairer::StripeRepairer(meta::NodeContext context, LocalStore& store,
       options_(options),
       fragments_(context, placement, peers),
       decoder_(context, store, placement, peers, options) {}
+
+void StripeRepairer::restore_comparisons(const StripeReport& report) {
+  for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
+    states_[index] = {.compared_version = TableVersion{report.table_version()},
+                      .redundancy = Redundancy::complete,
+                      .has_merged_marks = true,
+                      .unrecoverable_ids = std::make_shared<std::vector<FragmentId>>()};
+  }
+  for (const auto* indexes : {&report.incomplete_groups(), &report.narrowing_groups(),
+                              &report.undecodable_groups(), &report.awaiting_groups()}) {
+    for (const GroupIndex index : *indexes) states_.erase(index);
+  }
+}
 
 void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
   decoder_.register_handlers(service, server);
@@ -378,18 +393,55 @@ Task<Status> StripeRepairer::hand_off_group(const PartitionTable& table, GroupIn
       cursor = page.remaining_range->first_key;
       std::erase_if(ids, [&](const FragmentId& id) { return get_key(id) >= cursor; });
     }
-    status.Update(co_await attempt_each_concurrently(
-        ids.size(), max_concurrent_fragment_count, [&](size_t index) {
-          return hand_off_fragment(table, ids[index], page.stripes[ids[index].stripe_id],
-                                   page.status.ok());
-        }));
+    for (const auto slice : split_into_slices(std::span(ids), max_concurrent_fragment_count)) {
+      status.Update(co_await hand_off_fragments(table, slice, page));
+    }
   }
   co_return status;
 }
 
-Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, FragmentId id,
-                                               StripeInventory inventory,
-                                               bool is_inventory_complete) {
+// Without this check at a drop, two nodes with different tables each drop their copy because the
+// other has acknowledged it.
+bool StripeRepairer::is_table_current(const PartitionTable& table) const {
+  return placement_.get_newest_version() == table.version ||
+         !is_rule_enforced("store.drop_checks_table_version");
+}
+
+Task<Status> StripeRepairer::hand_off_fragments(const PartitionTable& table,
+                                                std::span<const FragmentId> ids,
+                                                InventoryPage& page) {
+  const GcEpoch epoch = store_.get_epoch();
+  const RestartDetector restarts(peers_, table);
+  FragmentClient::KeysByNode sent_keys;
+  Status status =
+      co_await attempt_each_concurrently(ids.size(), ids.size(), [&](size_t index) -> Task<Status> {
+        const FragmentId id = ids[index];
+        VARVE_CO_ASSIGN_OR_RETURN(
+            const bool may_drop,
+            co_await send_fragment(table, epoch, id, page.stripes[id.stripe_id], page.status.ok()));
+        const NodeId member_id = table.groups[id.stripe_id.group_index].members[id.index];
+        if (may_drop) sent_keys[member_id].push_back(encode_fragment_key(id));
+        co_return Status();
+      });
+  for (const auto& [member_id, keys] : sent_keys) {
+    // No root's offsets cover these copies, so the member could lose them without a report.
+    if (is_rule_enforced("stripe.drop_follows_published_offset")) {
+      const StorePeers::Request request{member_id, Priority::repair, table.version};
+      VARVE_CO_RETURN_IF_ERROR(co_await peers_.publish_durable_offset(request));
+      if (restarts.has_any_restarted(std::span(&member_id, 1))) {
+        co_return make_error(StatusCode::kUnavailable,
+                             "store node_id={} has restarted during a handoff", member_id);
+      }
+    }
+    const auto is_allowed = [&] { return is_table_current(table); };
+    status.Update(co_await store_.drop(keys, epoch, is_allowed));
+  }
+  co_return status;
+}
+
+Task<Result<bool>> StripeRepairer::send_fragment(const PartitionTable& table, GcEpoch epoch,
+                                                 FragmentId id, StripeInventory inventory,
+                                                 bool is_inventory_complete) {
   const StripeGroup& group = table.groups[id.stripe_id.group_index];
   const NodeId member_id = group.members[id.index];
   const bool is_copied = !inventory.copies.insert({id.index, member_id}).second;
@@ -405,13 +457,8 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Frag
       may_drop ? Status() : absl::UnavailableError("a member lacks its fragment");
   if (is_copied) VARVE_CO_RETURN_IF_ERROR(drop_status);
   const Semaphore::Permit slot = co_await transfer_window_.acquire();
-  // Without this check at the drop, two nodes with different tables each drop their copy because
-  // the other has acknowledged it.
-  const auto is_table_current = [&] {
-    return placement_.get_newest_version() == table.version ||
-           !is_rule_enforced("store.drop_checks_table_version");
-  };
-  if (!is_table_current() || !peers_.is_writable(member_id) || placement_.is_node_full(member_id)) {
+  if (!is_table_current(table) || !peers_.is_writable(member_id) ||
+      placement_.is_node_full(member_id)) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} accepts no fragment now",
                          member_id);
   }
@@ -419,11 +466,11 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Frag
   const StorePeers::Request request{.node_id = member_id,
                                     .priority = Priority::repair,
                                     .table_version = table.version,
-                                    .gc_epoch = store_.get_epoch()};
+                                    .gc_epoch = epoch};
   VARVE_CO_ASSIGN_OR_RETURN(const auto records,
                             co_await store_.get(keys, Verification::hash, Priority::repair));
   const std::optional<EncodedObject>& record = records.front();
-  if (!record) co_return Status();
+  if (!record) co_return false;
   transfer_window_.record_size(record->size);
   // Even if the successor has the fragment, the put passes on its mark. This node is no member, so
   // no later probe marks it.
@@ -440,7 +487,7 @@ Task<Status> StripeRepairer::hand_off_fragment(const PartitionTable& table, Frag
   record_progress(record->size);
   get_repaired_bytes_counter().Increment(record->size);
   VARVE_CO_RETURN_IF_ERROR(drop_status);
-  co_return co_await store_.drop(keys, request.gc_epoch, is_table_current);
+  co_return true;
 }
 
 }  // namespace varve::store

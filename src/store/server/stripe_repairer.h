@@ -10,13 +10,16 @@ namespace varve::store {
 
 // Keeps on a store node exactly the fragments that the table assigns to it: it decodes those that
 // the node lacks, and hands off the others. A group is compared with the inventories of all nodes
-// after every start, local loss and change of its members, so a rollback needs no detection.
+// after every local loss and change of its members, and after a start that has lost put marks.
 // Thread: owned by one event loop.
 class StripeRepairer {
  public:
   StripeRepairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                  StorePeers& peers, const StoreNodeOptions& options);
 
+  // Takes over the comparisons that report, of the previous process, calls complete. Call it before
+  // start, and only if the store has all its fragments and put marks.
+  void restore_comparisons(const StripeReport& report);
   void start(StoreService& service, rpc::RpcServer& server);
   // Makes the group count as unrepaired until it has been compared again.
   void invalidate_group(GroupIndex group_index);
@@ -84,8 +87,14 @@ class StripeRepairer {
                                 const InventoryPage& page);
   void record_progress(uint64_t sent_bytes);
   Task<Status> hand_off_group(const PartitionTable& table, GroupIndex group_index);
-  Task<Status> hand_off_fragment(const PartitionTable& table, FragmentId id,
-                                 StripeInventory inventory, bool is_inventory_complete);
+  // Sends the fragments to their members, and drops those that are not needed here any more.
+  Task<Status> hand_off_fragments(const PartitionTable& table, std::span<const FragmentId> ids,
+                                  InventoryPage& page);
+  // Returns whether this node has the fragment and may drop it, once the member's copy is
+  // published.
+  Task<Result<bool>> send_fragment(const PartitionTable& table, GcEpoch epoch, FragmentId id,
+                                   StripeInventory inventory, bool is_inventory_complete);
+  bool is_table_current(const PartitionTable& table) const;
 
   meta::NodeContext context_;
   LocalStore& store_;

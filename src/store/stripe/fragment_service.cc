@@ -86,7 +86,7 @@ FragmentService::Response FragmentService::check_locators(Request& request) {
   for (const auto& [id, indexes] : indexes_by_fragment) ids.push_back(id);
   for (const auto batch : split_into_slices(std::span(ids), max_batch_manifest_count)) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto manifests,
-                              co_await read_manifests(batch, request.header.get_priority()));
+                              co_await read_manifests(batch, request.header.priority));
     for (size_t position = 0; position < batch.size(); ++position) {
       const FragmentManifest& manifest = manifests[position];
       for (const size_t index : indexes_by_fragment[batch[position]]) {
@@ -126,12 +126,12 @@ FragmentService::Response FragmentService::put_fragment(bool is_used, Request& r
   }
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
   const StoreRequestHeader& header = request.header;
-  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, header.get_priority()));
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, header.priority));
   Task<Status> put = is_used
                          ? store_.put(std::move(records), header.get_object_class(),
-                                      header.gc_epoch, header.get_priority())
+                                      header.gc_epoch, header.priority)
                          : store_.put_unused(std::move(records.front()), header.get_object_class(),
-                                             header.gc_epoch, header.get_priority());
+                                             header.gc_epoch, header.priority);
   VARVE_CO_RETURN_IF_ERROR(co_await put);
   // A comparison under the new table may have missed the fragment, and cleared this node's debt.
   if (const Status status = check_routing(request, keys); !status.ok()) {
@@ -194,7 +194,7 @@ FragmentService::Response FragmentService::read_ranges(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(auto ranges, parse_array<RecordRange>(request.payload, max_get_count));
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::vector<Buffer> buffers,
-      co_await store_.read_ranges(std::move(ranges), request.header.get_priority()));
+      co_await store_.read_ranges(std::move(ranges), request.header.priority));
   std::vector<EncodedObject> records;
   records.reserve(buffers.size());
   for (const Buffer& bytes : buffers) {

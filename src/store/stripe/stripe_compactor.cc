@@ -49,6 +49,19 @@ bool has_net_gain(const StripeCompactor::Victim& victim, const StripeManifest& m
   return static_cast<double>(survivor_bytes) * put_expansion <= static_cast<double>(freed_bytes);
 }
 
+// Once the stripes are dropped, only a report of its node can reveal the loss of a new copy.
+Task<Status> put_and_record(ObjectStore& store, std::vector<EncodedObject> survivors, GcEpoch epoch,
+                            Priority priority) {
+  const PutSession initial_session = store.get_put_session();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await store.put(std::move(survivors), ObjectClass::block, epoch, priority));
+  if (!is_rule_enforced("stripe.drop_follows_recorded_offsets")) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const PutSession session, co_await store.record_durable_offsets());
+  if (session == initial_session) co_return Status();
+  co_return absl::UnavailableError(
+      "a store node may have lost the new copies of a stripe's blocks");
+}
+
 void add_fragment_keys(StripeId id, const StripeInventory& inventory,
                        FragmentClient::KeysByNode& keys_by_node) {
   for (const auto& [index, node_id] : inventory.copies) {
@@ -304,8 +317,8 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
   if (frees_space || !placement_.has_full_nodes() ||
       (!batch.stripes.empty() && std::ranges::all_of(batch.stripes, frees_member)) ||
       has_space_for_batches(placement_, peers_, /*is_narrowing=*/true)) {
-    status = co_await store_.put(std::move(batch.survivors), ObjectClass::block, request_.gc_epoch,
-                                 frees_space ? Priority::compaction : Priority::fold);
+    status = co_await put_and_record(store_, std::move(batch.survivors), request_.gc_epoch,
+                                     frees_space ? Priority::compaction : Priority::fold);
   }
   if (absl::IsResourceExhausted(status)) (frees_space ? space_error_ : narrowing_error_) = status;
   co_return is_rule_enforced("stripe.drop_follows_copies") ? status : Status();

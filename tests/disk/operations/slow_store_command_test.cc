@@ -11,7 +11,7 @@ TEST(SlowFoldTest, CommandOutlastsAFoldWhoseFirstPutsTimeOut) {
   const TestClient client = cluster.attach(0, "a").value();
   ASSERT_OK(cluster.write_text(client, "first"));
   for (size_t index = 0; index < cluster.get_node_count(); ++index) {
-    cluster.get_host(index).get_disk().get_options().latency = {6s, 6s};
+    cluster.get_host(index).get_disk().get_options().latency = {12s, 12s};
   }
   expect_known_failure("cannot fold: .*timed out", [&] {
     auto resize = cluster.get_admin().resize_disk("a", 2 * test_disk_size);

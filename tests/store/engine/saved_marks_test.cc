@@ -121,7 +121,7 @@ TEST(SavedMarksTest, SweepsNothingAfterARollbackAndAnotherRestart) {
     MarkScenario scenario;
     if (is_epoch_lost) scenario.epoch = get_next(scenario.epoch);
     scenario.host.get_runtime().run_in_scope(
-        [&] { scenario.store->check_put_marks({scenario.epoch, 1}); });
+        [&] { scenario.store->distrust_put_marks(scenario.epoch); });
     ASSERT_OK(scenario.count_present({}));
     ASSERT_OK(scenario.restart_after_power_loss());
     EXPECT_EQ(scenario.complete_and_sweep().code(), StatusCode::kFailedPrecondition);
@@ -188,12 +188,10 @@ TEST(SavedMarksTest, ResumesTheWalkAndTheSweepAfterPowerLosses) {
   EXPECT_EQ(find_mark(3), std::nullopt);
   ASSERT_OK(scenario.run(scenario.store->get_saved_marks().complete_marks(
       scenario.epoch, {MarkTaskId{1}, MarkTaskId{2}})));
-  const PartitionSet upper_half = ~PartitionSet() << (partition_count / 2);
-  const SweepResult first = scenario.run(scenario.store->sweep(scenario.epoch, upper_half)).value();
-  EXPECT_EQ(first.swept_partitions, ~upper_half);
+  EXPECT_EQ(scenario.run(scenario.store->sweep(scenario.epoch)).value().deleted_count, 198);
 
   ASSERT_OK(scenario.restart_after_power_loss());
-  EXPECT_EQ(scenario.store->get_usage().object_count, 200 - first.deleted_count);
+  EXPECT_EQ(scenario.store->get_usage().object_count, 2);
   EXPECT_EQ(scenario.run(scenario.store->sweep(scenario.epoch)).value().deleted_count, 198);
   EXPECT_EQ(find_mark(1), true);
   EXPECT_EQ(find_mark(3), false);
@@ -309,20 +307,18 @@ TEST(SavedMarksTest, IgnoresTheFramesOfAnEarlierFile) {
 }
 
 // Otherwise the first frame could be that of a deleted file too.
-TEST(SavedMarksTest, MarksAndJournalsGetTheirNamesAfterTheirFirstFrameIsDurable) {
+TEST(SavedMarksTest, MarksGetTheirNamesAfterTheirFirstFrameIsDurable) {
   for (uint64_t seed = 1; seed <= seed_count; ++seed) {
     MarkScenario scenario(seed);
-    scenario.spawn(scenario.store->probe({}, get_next(scenario.epoch), PutTimestamp{1}));
+    scenario.spawn(scenario.store->probe({}, get_next(scenario.epoch)));
     for (int step_count = 0; step_count < 100; ++step_count) {
       scenario.simulator.run_for(50us);
       for (const auto& [path, contents] : scenario.disk.take_snapshot().files) {
-        const bool is_journal = path.find("journal-") != std::string::npos;
-        if (!is_journal && path.find("marks-") == std::string::npos) continue;
-        const FileKind kind = is_journal ? FileKind::journal : FileKind::marks;
-        ASSERT_OK(decode_envelope(kind, contents.read(0, io_alignment))) << path;
+        if (path.find("marks-") == std::string::npos) continue;
+        ASSERT_OK(decode_envelope(FileKind::marks, contents.read(0, io_alignment))) << path;
       }
     }
-    EXPECT_FALSE(scenario.disk.list_files("journal-").empty());
+    EXPECT_FALSE(scenario.disk.list_files("marks-").empty());
   }
 }
 

@@ -22,11 +22,10 @@ Buffer create_block(size_t random_size, uint64_t seed) {
 
 Buffer encode_example_put() {
   const std::vector<Buffer> contents{Buffer::copy_from(to_bytes("abc"))};
-  const StoreRequestHeader header{.kind = StoreRequestHeader::metadata_kind,
+  const StoreRequestHeader header{.is_metadata = 1,
                                   .table_version = TableVersion{2},
                                   .gc_epoch = GcEpoch{3},
-                                  .reserved = 4,
-                                  .timestamp = PutTimestamp{5},
+                                  .reserved_words = {4, 5},
                                   .node_id = NodeId{6}};
   return concatenate_buffers(
       encode_store_message(header, encode_object_list(encode_objects(contents))));

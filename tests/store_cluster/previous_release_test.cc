@@ -1,0 +1,88 @@
+// Rollbacks during an upgrade from the release that compared recent puts after each restart.
+
+#include "meta/transactions.h"
+#include "store/placement/partition_inventory.h"
+#include "store_cluster/store_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::store {
+namespace {
+
+constexpr NodeId victim_id{2};
+
+struct UpgradeCluster : StoreCluster {
+  UpgradeCluster() : StoreCluster({.store_node_count = 3, .node = {.write_mark_interval = 1h}}) {}
+
+  // The previous release sets no flags, and has a timestamp in the second reserved word.
+  Status put_as_previous_release(NodeId id) {
+    const StoreRequestHeader header{.table_version = read_table().version,
+                                    .reserved_words = {0, 12345},
+                                    .node_id = id,
+                                    .priority = Priority::fold};
+    VARVE_ASSIGN_OR_RETURN(const Buffer body,
+                           call(get_client_node().get_context().rpc.call(
+                               get_store_node(id).get_address(), put_objects_method,
+                               encode_store_message(header, encode_object_list(objects)), 5s)));
+    return body.size() == sizeof(StoreResponseHeader) ? Status()
+                                                      : absl::InternalError("it has a payload");
+  }
+
+  void roll_back_victim() {
+    host.kill();
+    host.get_disk().roll_back(snapshot);
+  }
+
+  template <typename Message>
+  void update_message(const std::string& key, std::function<void(Message&)> mutate) {
+    Message message = meta::parse_versioned<Message>(get_etcd().get_store().get(key))->value;
+    mutate(message);
+    get_etcd().put(key, message.SerializeAsString());
+  }
+
+  simulator::Host& host = get_store_host(victim_id);
+  const simulator::SimulatedDisk::Snapshot snapshot = host.get_disk().take_snapshot();
+  const Objects objects = create_objects(20);
+};
+
+TEST(PreviousReleaseTest, RollbackOfItsPutIsRepaired) {
+  expect_rule_is_necessary("store.previous_release_awaits_publication", "copy_count=2", [] {
+    UpgradeCluster cluster;
+    for (const NodeId id : cluster.get_store_ids()) {
+      VARVE_RETURN_IF_ERROR(cluster.put_as_previous_release(id));
+    }
+    cluster.roll_back_victim();
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(victim_id));
+    return cluster.check_repair(cluster.objects);
+  });
+}
+
+TEST(PreviousReleaseTest, RollbackAtTheUpgradeOfANodeIsRepaired) {
+  expect_rule_is_necessary("store.upgrade_counts_as_loss", "copy_count=2", [] {
+    UpgradeCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.put_without_recording(cluster.objects));
+    cluster.roll_back_victim();
+    cluster.update_message<WriteMarkRecord>(get_published_offset_key({victim_id}),
+                                            &WriteMarkRecord::clear_process_id);
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(victim_id));
+    return cluster.check_repair(cluster.objects);
+  });
+}
+
+TEST(PreviousReleaseTest, RestartThatItReportsMakesThePeersCopyWholePartitions) {
+  UpgradeCluster cluster;
+  ASSERT_OK(cluster.put_without_recording(cluster.objects));
+  cluster.roll_back_victim();
+  ASSERT_OK(cluster.restart_node(victim_id));
+  cluster.run_for(5s);
+  ASSERT_OK(cluster.check_copy_counts(cluster.objects, 2, 2));
+  const TableVersion version = cluster.read_table().version;
+  cluster.update_message<InventoryRecord>(get_inventory_key(victim_id), [&](auto& record) {
+    record.mutable_restart_versions()->Resize(record.partitions_size(), get_value(version));
+  });
+  while (cluster.read_table().version == version) cluster.run_for(1ms);
+  EXPECT_GT(cluster.read_status().under_replicated_partition_count, 0);
+  EXPECT_OK(cluster.check_repair(cluster.objects));
+}
+
+}  // namespace
+}  // namespace varve::store
