@@ -43,11 +43,15 @@ Status make_expiry_error() {
   return absl::DeadlineExceededError("the request has expired, and this attempt did not apply it");
 }
 
-Status make_unknown_outcome(std::string_view cause) {
+Status make_unknown_outcome(const admin::AuditRecord& record, std::string_view cause) {
+  if (!record.operation_id().empty()) {
+    return make_error(StatusCode::kUnknown,
+                      "{}; the operation may continue: `varve operation show {}` has its outcome",
+                      cause, record.operation_id());
+  }
   return make_error(StatusCode::kUnknown,
-                    "{}; the change may or may not take effect, but unless a node still runs an "
-                    "older release, its outcome is already final: check the result before "
-                    "repeating the command",
+                    "{}; the change may or may not take effect, but its outcome is already final: "
+                    "check the result before repeating the command",
                     cause);
 }
 
@@ -117,7 +121,8 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   } else if (age > options_.max_change_age &&
              age >= options_.min_record_age - options_.max_change_age) {
     // A record's age counts from its claim, which can precede issued_at_ns by max_change_age.
-    outcome = make_unknown_outcome("the request has expired, and its record may have been trimmed");
+    outcome = make_unknown_outcome(record,
+                                   "the request has expired, and its record may have been trimmed");
   } else if (age <= options_.max_change_age) {
     std::optional<Result<admin::ChangeResponse>> result;
     std::optional<Status> etcd_error;
@@ -131,7 +136,7 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
     outcome = *std::move(result);
   }
   if (absl::IsUnavailable(outcome.status()))
-    outcome = make_unknown_outcome(std::string(outcome.status().message()));
+    outcome = make_unknown_outcome(record, std::string(outcome.status().message()));
   spdlog::info("event=audit peer={} change=\"{}\" result=\"{}\"", record.peer_name(),
                record.description(), outcome.status());
   // A delayed request or transaction of the change can be applied until the record is finished.
@@ -195,6 +200,7 @@ Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_if_abandoned(
   if (record.value.is_finished() || co_await is_running_on_claimant(record.value, spares_up_node))
     co_return record;
   const Status outcome = make_unknown_outcome(
+      record.value,
       fmt::format("node {} failed while it was applying the change", record.value.node_id()));
   co_return co_await finish_record(std::move(record), outcome);
 }

@@ -102,6 +102,8 @@ Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
   admin::AuditRecord record;
   *record.mutable_id() = message.id();
   record.set_description(describe_change(message.change()));
+  record.set_operation_id(
+      message.change().run_operation().operation_id().substr(0, max_description_length));
   record.set_peer_name(request.peer.name.empty() ? "anonymous" : request.peer.name);
   const auto apply = [&](meta::OperationGuard guard) {
     return executor_.apply_change(message.change(), std::move(guard));

@@ -111,6 +111,8 @@ def test_restore_many_survives_its_executor_and_an_owner(start_cluster, tmp_path
         for node in {find_executor(cluster, operation_id), cluster.nodes[1]}:
             node.kill()
         assert process.wait(TIMEOUT) == 0, process.stderr.read()
+    assert not any("already final" in record["result"]
+                   for record in cluster.run_json("cluster", "audit"))
     cluster.start()
     assert [result["last_sequence"] for result in read_results(tmp_path)] == [
         2 if index % 50 == 0 else 1 for index in range(LINE_COUNT)]
