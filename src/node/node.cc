@@ -309,6 +309,7 @@ void Node::start_control_plane() {
   if (environment_.tls != nullptr) services.revocations = &environment_.tls->get_revocations();
   for (const auto& [endpoint, create_member_store] : environment_.etcd_member_factories) {
     services.etcd_members[endpoint] = etcd_members_.emplace_back(create_member_store()).get();
+    etcd_members_.back()->set_floor(&revision_floor_);
   }
   auto control_options = options_.control;
   control_options.policy.uses_grants = environment_.tls != nullptr;

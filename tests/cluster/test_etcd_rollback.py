@@ -5,6 +5,7 @@ import json
 import os
 import struct
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -56,16 +57,18 @@ def kill_nodes(cluster):
 
 @contextlib.contextmanager
 def run_restored_etcd(cluster, members, snapshot_path):
-    """Replaces the members by ones that start from snapshot_path. Their own data is kept."""
+    """Replaces members by one etcd that starts from snapshot_path. Their own data is kept."""
     for member in members:
         kill_member(member)
-    addresses = get_member_addresses(cluster, range(5))
+    addresses = [member["endpoint"].removeprefix("http://") for member in members]
     wait_until(lambda: not any(map(is_listening, addresses)), "the addresses were free")
+    configs = [json.loads((Path(member["data_directory"]).parent / "etcd.yaml").read_text())
+               for member in members]
     processes = []
     try:
-        for index in range(1, 6):
-            config_path = cluster.directory / f"etcd-{index}" / "etcd.yaml"
-            settings = json.loads(config_path.read_text())
+        for index, settings in enumerate(configs):
+            settings["initial-cluster"] = ",".join(
+                f"{config['name']}={config['initial-advertise-peer-urls']}" for config in configs)
             directory = cluster.scratch_directory / f"restored-{index}"
             directory.mkdir()
             settings["data-dir"] = str(directory / "data")
@@ -75,7 +78,7 @@ def run_restored_etcd(cluster, members, snapshot_path):
             with open(directory / "etcd.log", "wb") as log:
                 processes.append(subprocess.Popen(["etcd", "--config-file", "etcd.yaml"],
                                                   cwd=directory, stdout=log, stderr=log))
-        run_etcdctl(get_etcdctl_options(cluster), "endpoint", "health")
+        run_etcdctl([f"--endpoints={addresses[0]}"], "endpoint", "health")
         yield
     finally:
         for process in processes:
@@ -131,6 +134,23 @@ def test_older_snapshot_is_refused_until_the_newest_data_returns(cluster, restar
     cluster.start()
     cluster.wait_until_healthy()
     assert {name: read_export(cluster.nodes[2].address, name) for name in contents} == contents
+
+
+def test_one_member_that_runs_from_an_older_snapshot_is_passed_over(cluster):
+    members = cluster.get_status()["etcd_members"]
+    snapshot_path = save_snapshot(cluster)
+    cluster.create_disk("web", MEBIBYTE)
+    contents = write_disk(cluster, "web")
+    wait_until_progress_is_saved(cluster)
+    with run_restored_etcd(cluster, members[4:], snapshot_path):
+        kill_nodes(cluster)
+        with run_nodes(cluster):
+            wait_until(lambda: read_status(cluster)["health"] != "unavailable", "the nodes served")
+            for index in range(10):
+                cluster.create_disk(f"disk-{index}", MEBIBYTE)
+            assert len(cluster.run_json("disk", "list")) == 11
+            assert read_export(cluster.nodes[2].address, "web") == contents
+            assert read_status(cluster)["etcd_members"][4]["state"] == "down"
 
 
 def test_snapshot_of_a_stopped_cluster_is_accepted(cluster):

@@ -47,4 +47,5 @@ The [session](transaction-runner.md#the-session) saves more than that, one read 
 - A snapshot is accepted if no started node has saved a later revision. That takes the loss of the file on every started node, or a crash of all nodes within 200 ms of the first lost change.
   A change whose own node is lost needs up to 700 ms, since the others learn of it by their polls. `RecentSnapshotIsRefusedWithoutTheNodesThatMadeTheLostChanges` wipes two nodes a second after a write.
 - Nodes that have accepted an older etcd and changed it also refuse the newest data, which lacks those changes, until their files are deleted.
+- A copy that has lost nothing passes. If a second etcd runs from a current snapshot at one of the endpoints, nodes can commit to different ones.
 - The check only refuses. If etcd's newest data is gone, the disks are still lost.
