@@ -31,7 +31,7 @@ TEST(OrphanedStreamTest, HealthIsDegradedUntilTheStreamIsFolded) {
       stream.set_is_fenced(true);
       cluster.get_etcd().put(entry.key, stream.SerializeAsString());
     }
-    const Status status = cluster.run(cluster.check_health());
+    Status status = cluster.run(cluster.check_health());
     if (status.ok()) return absl::DataLossError("the health is ok");
     if (!absl::StrContains(status.message(), "streams of former owners")) return status;
     cluster.run_for(30s);
