@@ -38,6 +38,7 @@ Generated by `scripts/index-journal`.
 | [`disk log --from-time` omitted writes after an ambiguous time](bugs/log-from-ambiguous-time-omits-writes.md) | 2027-01-09 | fixed |
 | [Two wrong clocks set the cluster's time](bugs/minority-sets-cluster-time.md) | 2027-01-09 | fixed |
 | [One node's monotonic clock misdated its writes](bugs/monotonic-clock-misdates-writes.md) | 2027-01-09 | fixed |
+| [A node without progress stays on an older member of etcd](bugs/node-without-progress-stays-on-an-older-member.md) | 2027-01-10 | fixed |
 | [Nodes accept an etcd that was restored from an older snapshot](bugs/older-etcd-is-accepted.md) | 2027-01-10 | fixed |
 | [A plaintext cluster swept the store of another cluster](bugs/other-cluster-on-reused-host.md) | 2027-01-09 | fixed |
 | [History expired during an outage](bugs/outage-counts-as-uptime.md) | 2027-01-09 | fixed |

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import signal
 import struct
 import subprocess
 from pathlib import Path
@@ -151,6 +152,53 @@ def test_one_member_that_runs_from_an_older_snapshot_is_passed_over(cluster):
             assert len(cluster.run_json("disk", "list")) == 11
             assert read_export(cluster.nodes[2].address, "web") == contents
             assert read_status(cluster)["etcd_members"][4]["state"] == "down"
+
+
+@contextlib.contextmanager
+def pause_members(members):
+    try:
+        for member in members:
+            os.kill(member["pid"], signal.SIGSTOP)
+        yield
+    finally:
+        for member in members:
+            os.kill(member["pid"], signal.SIGCONT)
+
+
+def start_node(cluster, node_id):
+    """Returns a function that reads the log of the new process."""
+    cluster.spawn(f"restarted-{node_id}", "node", "run", "--id", node_id)
+    return (cluster.scratch_directory / f"restarted-{node_id}.log").read_text
+
+
+def test_node_without_progress_leaves_an_older_member_for_the_others(cluster):
+    members = cluster.get_status()["etcd_members"]
+    snapshot_path = save_snapshot(cluster)
+    cluster.create_disk("web", MEBIBYTE)
+    wait_until_progress_is_saved(cluster)
+    cluster.nodes[5].kill()
+    (cluster.nodes[5].directory / "etcd_progress").unlink()
+    with run_restored_etcd(cluster, members[4:], snapshot_path):
+        with pause_members(members[:4]):
+            read_log = start_node(cluster, 5)
+            wait_until(lambda: "etcd_refused" in read_log(), "node 5 refused the older member")
+        wait_until(lambda: "node_ready" in read_log(), "node 5 was ready")
+
+
+def test_new_node_does_not_join_an_older_member(cluster):
+    members = cluster.get_status()["etcd_members"]
+    snapshot_path = save_snapshot(cluster)
+    cluster.create_disk("web", MEBIBYTE)
+    (cluster.directory / "node-6").mkdir()
+    with open(cluster.directory / "cluster.toml", "a") as config:
+        config.write(f'\n[[node]]\nid = 6\nhost = "127.0.0.1"\nport = {cluster.base_port + 40}\n'
+                     'data_directories = ["node-6"]\nthreads = 1\n')
+    with run_restored_etcd(cluster, members[:1], snapshot_path):
+        with pause_members(members[1:]):
+            read_log = start_node(cluster, 6)
+            wait_until(lambda: "waiting_for_etcd" in read_log() or "etcd_refused" in read_log(),
+                       "node 6 had asked the older member")
+        wait_until(lambda: "node_ready" in read_log(), "node 6 was ready")
 
 
 def test_snapshot_of_a_stopped_cluster_is_accepted(cluster):

@@ -83,9 +83,22 @@ Task<> RollbackCheck::wait_until_etcd_is_accepted() {
   while (true) {
     const Result<Verdict> verdict = co_await retry_through_outage(ask_peers_and_etcd);
     if (verdict.ok() && verdict->refusal.ok()) break;
+    if (verdict.ok() && verdict->passes_floor) co_await raise_floor_to_newer_member();
     co_await sleep_for(refusal_interval);
   }
   services_.floor.set_is_etcd_accepted(true);
+}
+
+// A report alone must not raise the floor, which could then never follow a salvage.
+Task<> RollbackCheck::raise_floor_to_newer_member() {
+  RevisionFloor peer_floor(node_id_);
+  for (const auto& [id, progress] : unverified_progress_)
+    peer_floor.raise_to({.revision = progress.revision});
+  const std::unique_ptr<MetaStore> store = services_.create_store();
+  store->set_floor(&peer_floor);
+  std::vector<std::string> keys{get_identity_key(node_id_)};
+  const Result<ListResult> snapshot = co_await store->get_current_snapshot(std::move(keys));
+  if (snapshot.ok()) services_.floor.raise_to({.revision = snapshot->revision});
 }
 
 Task<Status> RollbackCheck::watch_for_rollback() {

@@ -51,6 +51,9 @@ class RollbackCheck {
 
   // Compares etcd with the floor and unverified_progress_, and sets the refusal of the session.
   Task<Result<Verdict>> check_etcd();
+  // Raises the floor to the revision of a member that has the revisions of all peers, if one
+  // responds. A node without saved progress then passes over a minority of older members.
+  Task<> raise_floor_to_newer_member();
   // Fails if etcd does not list the peers. Peers that do not respond are skipped.
   Task<Status> exchange_progress();
   Task<Result<ProgressReport>> handle_exchange(ProgressReport report);

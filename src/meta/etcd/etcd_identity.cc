@@ -24,7 +24,7 @@ struct MemberState {
   bool has_node_identity = false;
   Revision cluster_identity_revision{};
   Revision node_record_revision{};
-  // Of all members of that etcd. They are read only if it lacks cluster_identity_key.
+  // Of all members of that etcd. They are read only if it lacks the node's identity key.
   std::vector<std::string> member_urls;
 };
 
@@ -90,7 +90,7 @@ class EtcdJoiner {
                       .has_node_identity = get_revision(0) != Revision{},
                       .cluster_identity_revision = get_revision(1),
                       .node_record_revision = get_revision(2)};
-    if (state.cluster_identity_revision != Revision{}) co_return state;
+    if (state.has_node_identity) co_return state;
     const auto urls =
         co_await run_with_timeout(minority_timeout, member.client->list_member_urls());
     if (urls.ok()) state.member_urls = *urls;
@@ -130,6 +130,7 @@ class EtcdJoiner {
   }
 
   // Selects the etcd that other nodes have joined, or else that of a majority of the endpoints.
+  // A joined etcd at a minority can be an older snapshot, unless all other endpoints are foreign.
   Result<Member*> select_member() {
     const size_t response_count = count_members([](const MemberState& /*state*/) { return true; });
     if (response_count == 0) return members_.front().state.status();
@@ -141,14 +142,18 @@ class EtcdJoiner {
         (response_count == members_.size() || get_current_time() >= start_time_ + minority_timeout);
     Status status = make_error(
         StatusCode::kUnavailable,
-        "no responding etcd member has key={}, and no responding etcd cluster has members "
-        "at a majority of the {} endpoints",
-        cluster_identity_key, members_.size());
+        "no responding etcd cluster that this node may join has members at a majority of the {} "
+        "endpoints",
+        members_.size());
     for (Member& member : members_) {
       if (!member.state.ok()) continue;
       const size_t endpoint_count = count_endpoints(*member.state);
-      if (!is_joined(*member.state) && !(may_be_first_node && 2 * endpoint_count > members_.size()))
-        continue;
+      const bool has_majority = 2 * endpoint_count > members_.size();
+      const bool is_only_joined_etcd =
+          response_count == members_.size() && count_members(is_joined) == endpoint_count;
+      const bool is_eligible = is_joined(*member.state) ? has_majority || is_only_joined_etcd
+                                                        : has_majority && may_be_first_node;
+      if (!is_eligible) continue;
       if (!has_local_state_ || member.state->node_record_revision != Revision{}) return &member;
       status = make_error(StatusCode::kUnavailable,
                           "node {} has run before, but etcd member={} has no record of it; that "
