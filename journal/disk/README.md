@@ -36,6 +36,7 @@ Generated by `scripts/index-journal`.
 | [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | limit |
 | [An abandoned write replaced an acknowledged one on a shared disk](bugs/abandoned-write-on-shared-disk.md) | 2027-01-09 | fixed |
 | [A killed VM's write surfaced between two reads of its successor](bugs/abandoned-write-surfaces-between-reads.md) | 2027-01-09 | fixed |
+| [`accept-loss` omits the streams that nobody has fenced](bugs/accept-loss-omits-unfenced-streams.md) | 2027-01-10 | fixed |
 | [Attached disks waited for etcd on three paths](bugs/attached-disks-wait-for-etcd.md) | 2027-01-09 | fixed |
 | [A backup stalled the running VM of a rate-limited disk](bugs/backup-stalls-live-disk.md) | 2027-01-09 | fixed |
 | [Block status was unaligned, and slow for one extent](bugs/block-status-unaligned-and-slow.md) | 2027-01-10 | fixed |

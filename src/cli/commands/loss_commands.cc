@@ -45,6 +45,8 @@ Task<Status> run_accept_loss(Session& session, const AcceptLossArguments& argume
         "These disks may have lost their latest writes: [{}]\n"
         "--yes seals them, and clones each as NAME{}",
         fmt::join(names, ", "), arguments.suffix);
+    if (names.empty())
+      text = "No disk is affected, but collection waits until --yes ends a lost log";
     if (delay > 0s) text += ". It first " + wait_text;
   } else if (!listing.lost_streams().empty()) {
     if (delay > 0s) print_warning(session.is_json, "accept-loss " + wait_text);

@@ -203,9 +203,16 @@ Task<Result<bool>> try_discard_disk_with_lost_head(ServerContext& context, DiskI
 
 Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) {
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  // find_stream_loss fences the stream of a removed server, which the controller can take minutes
+  // to reach while it waits for another lost stream.
+  const auto has_ended = [&](const log::StreamRecord& stream) {
+    const meta::NodeRecord* server = context.membership.find_node(NodeId{stream.node_id()});
+    return stream.is_fenced() || (server != nullptr && server->is_removed());
+  };
   std::vector<StreamId> fenced_ids;
   for (const auto& [id, stream] : catalog.streams) {
-    if (stream.value.is_fenced()) fenced_ids.push_back(id);
+    if (has_ended(stream.value)) fenced_ids.push_back(id);
   }
   std::vector<LostStream> streams;
   const auto add_if_lost = [&](size_t index) -> Task<Status> {
@@ -223,7 +230,7 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(fenced_ids.size(), max_concurrent_stream_count, add_if_lost));
   for (const auto& [id, stream] : catalog.streams) {
-    if (stream.value.is_fenced()) continue;
+    if (std::ranges::binary_search(fenced_ids, id)) continue;
     LostStream lost_stream{.id = id};
     for (const auto& [record, revision] : catalog.disks) {
       if (record.fenced_streams().empty()) continue;

@@ -161,6 +161,15 @@ TEST_F(LossAcceptanceTest, WaitsForAnUnresponsiveNodeUnlessItIsRemoved) {
   EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
 }
 
+TEST_F(LossAcceptanceTest, ListsTheStreamOfARemovedServerThatNobodyHasFenced) {
+  cluster_.get_host(0).pause();
+  wipe_logs({1, 2, 3, 4});
+  cluster_.get_host(0).kill();
+  cluster_.get_node(0).update_record([](meta::NodeRecord& node) { node.set_is_removed(true); });
+  EXPECT_THAT(accept_losses(), ElementsAre("a"));
+  EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
+}
+
 TEST_F(LossAcceptanceTest, DropsTheWritesThatASuccessorAddedAfterTheLostOnes) {
   std::vector<size_t> other_indexes = list_member_indexes();
   const size_t spare_index = other_indexes.back();
