@@ -20,6 +20,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [Two raw files that an import cannot recognize](bugs/import-undecidable-raw-files.md) | 2027-01-09 | limit |
+| [`operation cancel` reports an abort for any unknown id](bugs/cancelling-an-unknown-operation.md) | 2027-01-10 | fixed |
 | [An export at a very low limit failed after a purge of its disk](bugs/export-forgets-rate-limit.md) | 2027-01-09 | fixed |
 | [Overlapping exports published an incomplete file](bugs/export-partial-file-collision.md) | 2027-01-09 | fixed |
 | [The steps to grow a disk failed on an idle VM](bugs/grow-steps-fail-on-idle-vm.md) | 2027-01-09 | fixed |

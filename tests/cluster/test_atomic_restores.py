@@ -98,6 +98,27 @@ def test_interrupted_restore_many_reports_its_final_outcome(cluster, tmp_path, s
         assert codes == [None if is_committed else "aborted"] * LINE_COUNT
 
 
+def test_each_signal_cancels_a_restore_many_that_cannot_commit(start_cluster, tmp_path):
+    cluster = start_cluster(thread_count=1)
+    cluster.create_disk("source", MEBIBYTE)
+    for node_id in (3, 4, 5):  # The new head needs three copies.
+        cluster.nodes[node_id].kill()
+    for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
+        with start_restore_many(cluster, tmp_path, ["new-0=source@0"]) as (process, _):
+            process.send_signal(signal_number)
+            assert process.wait(TIMEOUT) == 1
+        assert [result["error"] for result in read_results(tmp_path)] == [
+            "nothing was restored: the operation was cancelled"]
+    cluster.start()
+    assert list_names(cluster, "new") == []
+
+
+def test_cancellation_of_an_unknown_id_reports_no_abort(cluster):
+    for command in ("cancel", "show"):
+        result = cluster.run_json("operation", command, "0123456789abcdef")
+        assert result["state"] == "not_started" and "mistyped" in result["error"]
+
+
 def test_restore_many_survives_its_executor_and_an_owner(start_cluster, tmp_path):
     cluster = start_cluster(thread_count=1)
     create_written_disk(cluster, "vm", b"first", b"later")

@@ -31,6 +31,16 @@ Task<Status> run_show(Session& session, const OperationArguments& arguments) {
     value["state"] = "aborted";
     value.update(convert_error_to_json(cause));
     text = fmt::format("Operation {} is aborted, and {}", arguments.id, cause);
+    // A cancellation leaves such a record for any id that has none.
+    if (record.request_digest().empty()) {
+      const std::string error = fmt::format(
+          "No operation had the id '{}' when it was cancelled, and none can begin with it. Nothing "
+          "was restored, unless the id is mistyped or the record of its operation had expired",
+          arguments.id);
+      value["state"] = "not_started";
+      value.update(convert_error_to_json(absl::NotFoundError(error)));
+      text = error;
+    }
   }
   print_result(session.is_json, value, text);
   co_return Status();
