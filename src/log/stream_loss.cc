@@ -16,20 +16,6 @@ bool is_node_removed(const meta::Membership& membership, NodeId id) {
   return node != nullptr && node->is_removed();
 }
 
-bool has_lost_segment(const StreamRecord& record, const meta::Membership& membership,
-                      const LogNodeRecords& log_nodes) {
-  const auto is_lost = [&](const SegmentMember& member) {
-    const auto log_node = log_nodes.find(NodeId{member.node_id()});
-    return is_node_removed(membership, NodeId{member.node_id()}) ||
-           (log_node != log_nodes.end() &&
-            log_node->second.lost_through_start_count() >= member.start_count());
-  };
-  return std::ranges::any_of(record.segments(), [&](const SegmentRecord& segment) {
-    return std::cmp_greater(std::ranges::count_if(segment.members(), is_lost),
-                            tolerated_loss_count);
-  });
-}
-
 // Also seals the stream on that node, unless request is for a handover.
 Task<Status> add_stored_batches(meta::NodeContext context, NodeId node_id, StreamId id,
                                 ReadEntriesRequest request, Duration timeout,
@@ -69,6 +55,20 @@ Task<Result<std::optional<BatchNumber>>> survey_holders(meta::NodeContext contex
 }
 
 }  // namespace
+
+bool has_lost_segment(const StreamRecord& record, const meta::Membership& membership,
+                      const LogNodeRecords& log_nodes) {
+  const auto is_lost = [&](const SegmentMember& member) {
+    const auto log_node = log_nodes.find(NodeId{member.node_id()});
+    return is_node_removed(membership, NodeId{member.node_id()}) ||
+           (log_node != log_nodes.end() &&
+            log_node->second.lost_through_start_count() >= member.start_count());
+  };
+  return std::ranges::any_of(record.segments(), [&](const SegmentRecord& segment) {
+    return std::cmp_greater(std::ranges::count_if(segment.members(), is_lost),
+                            tolerated_loss_count);
+  });
+}
 
 Task<Result<std::optional<StreamLoss>>> find_stream_loss(meta::NodeContext context, StreamId id,
                                                          StreamOptions options) {

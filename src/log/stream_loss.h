@@ -2,6 +2,7 @@
 
 #include "log/stream_options.h"
 #include "log/stream_record.h"
+#include "log/stream_redundancy.h"
 #include "meta/cluster/node_context.h"
 #include "meta/operation_guard.h"
 #include "meta/transactions.h"
@@ -15,6 +16,10 @@ struct StreamLoss {
   // The end of the gapless run of batches that the remaining holders have.
   BatchNumber last_intact_batch{};
 };
+
+// Whether more members of a segment are removed or have lost their log than recovery tolerates.
+bool has_lost_segment(const StreamRecord& record, const meta::Membership& membership,
+                      const LogNodeRecords& log_nodes);
 
 // Fences the stream. Returns nullopt if it can be recovered in full, or has been deleted.
 // kUnavailable means that a node which may have the missing batches is unresponsive but not

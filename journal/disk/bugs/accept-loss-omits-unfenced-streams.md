@@ -9,6 +9,7 @@ A disk of such a stream is not listed either, unless a client has tried to open 
 
 **Cause.** Only fenced streams were examined. The controller fences a dead server's stream at its second look, and a pass lasts as long as its recovery of any lost stream.
 
-**Fix.** The listing also fences and examines every stream of a removed server. A removal states that its host is off, and a fence is always safe.
+**Fix.** The listing also fences and examines every stream that has lost a segment, and whose server is removed or denies it. A server that may be alive is left alone, since it can still fold the entries from memory.
+The first attempt covered only removed servers. After a power outage that three nodes did not survive, the former streams of the two that had restarted then still suspended collection.
 
-**Test.** `ListsTheStreamOfARemovedServerThatNobodyHasFenced`.
+**Tests.** `ListsTheStreamOfARemovedServerThatNobodyHasFenced`, `ListsTheStreamsOfRestartedServersThatNobodyHasFenced`, `ListingDoesNotFenceALiveWriterThatCanStillFold`.

@@ -10,6 +10,7 @@
 #include "disk/catalog/snapshots.h"
 #include "disk/catalog/stream_table.h"
 #include "disk/operations/disk_sealing.h"
+#include "disk/protocol/owner_protocol.h"
 #include "log/stream_loss.h"
 #include "runtime/combinators.h"
 
@@ -199,24 +200,50 @@ Task<Result<bool>> try_discard_disk_with_lost_head(ServerContext& context, DiskI
   co_return absl::AbortedError("the disk has changed meanwhile");
 }
 
+// A writer that may be alive is not fenced, since it can still fold the lost entries from memory.
+Task<bool> has_writer_ended(ServerContext& context, StreamId id, const log::StreamRecord& stream) {
+  const meta::NodeRecord* server = context.membership.find_node(NodeId{stream.node_id()});
+  if (server != nullptr && server->is_removed()) co_return true;
+  const Result<ProbeResponse> probe =
+      co_await probe_stream(context, id, stream, DiskId{}, context.options.owner_timeout);
+  co_return probe.ok() && !probe->is_stream_alive();
+}
+
+// Returns, in order, the fenced streams, and those without a writer that have lost a segment. The
+// controller can take minutes to fence the latter, while it waits for another lost stream.
+Task<Result<std::vector<StreamId>>> list_ended_streams(ServerContext& context,
+                                                       const StreamRecords& streams) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto log_nodes,
+                            co_await log::list_log_node_records(context.meta));
+  std::vector<StreamId> ids;
+  std::vector<StreamId> unfenced_ids;
+  std::vector<Task<bool>> checks;
+  for (const auto& [id, stream] : streams) {
+    if (stream.value.is_fenced()) {
+      ids.push_back(id);
+    } else if (log::has_lost_segment(stream.value, context.membership, log_nodes)) {
+      unfenced_ids.push_back(id);
+      checks.push_back(has_writer_ended(context, id, stream.value));
+    }
+  }
+  const std::vector<bool> results = co_await wait_for_all(std::move(checks));
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index]) ids.push_back(unfenced_ids[index]);
+  }
+  std::ranges::sort(ids);
+  co_return ids;
+}
+
 }  // namespace
 
 Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) {
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
-  // find_stream_loss fences the stream of a removed server, which the controller can take minutes
-  // to reach while it waits for another lost stream.
-  const auto has_ended = [&](const log::StreamRecord& stream) {
-    const meta::NodeRecord* server = context.membership.find_node(NodeId{stream.node_id()});
-    return stream.is_fenced() || (server != nullptr && server->is_removed());
-  };
-  std::vector<StreamId> fenced_ids;
-  for (const auto& [id, stream] : catalog.streams) {
-    if (has_ended(stream.value)) fenced_ids.push_back(id);
-  }
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<StreamId> ended_ids,
+                            co_await list_ended_streams(context, catalog.streams));
   std::vector<LostStream> streams;
   const auto add_if_lost = [&](size_t index) -> Task<Status> {
-    const StreamId id = fenced_ids[index];
+    const StreamId id = ended_ids[index];
     VARVE_CO_ASSIGN_OR_RETURN(const std::optional<log::StreamLoss> loss,
                               co_await log::find_stream_loss(context, id, context.options.stream));
     if (!loss) co_return Status();
@@ -228,9 +255,9 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
     co_return Status();
   };
   VARVE_CO_RETURN_IF_ERROR(
-      co_await for_each_concurrently(fenced_ids.size(), max_concurrent_stream_count, add_if_lost));
+      co_await for_each_concurrently(ended_ids.size(), max_concurrent_stream_count, add_if_lost));
   for (const auto& [id, stream] : catalog.streams) {
-    if (std::ranges::binary_search(fenced_ids, id)) continue;
+    if (std::ranges::binary_search(ended_ids, id)) continue;
     LostStream lost_stream{.id = id};
     for (const auto& [record, revision] : catalog.disks) {
       if (record.fenced_streams().empty()) continue;

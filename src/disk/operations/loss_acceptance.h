@@ -15,6 +15,7 @@ struct LostStream {
   Duration writer_delay{};  // For this long, a writer that is cut off could still acknowledge.
 };
 
+// Fences each stream that has lost a segment and whose writer has ended.
 Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context);
 
 // Seals the disks of each stream, and ends it before its first missing batch. The next owner of

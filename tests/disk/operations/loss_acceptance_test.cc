@@ -170,6 +170,22 @@ TEST_F(LossAcceptanceTest, ListsTheStreamOfARemovedServerThatNobodyHasFenced) {
   EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
 }
 
+TEST_F(LossAcceptanceTest, ListsTheStreamsOfRestartedServersThatNobodyHasFenced) {
+  wipe_logs({0, 1, 2, 3, 4});
+  cluster_.run_for(2s);  // The servers respond again.
+  EXPECT_THAT(accept_losses(), ElementsAre("a"));
+  EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
+  expect_cluster_to_work_again();
+}
+
+TEST_F(LossAcceptanceTest, ListingDoesNotFenceALiveWriterThatCanStillFold) {
+  const TestClient client = cluster_.attach(0, "a").value();
+  wipe_logs({1, 2, 3, 4});
+  EXPECT_THAT(accept_losses(), IsEmpty());
+  EXPECT_OK(cluster_.check_contents(0, "a", unfolded_text));
+  EXPECT_OK(cluster_.write_text(client, later_text));
+}
+
 TEST_F(LossAcceptanceTest, DropsTheWritesThatASuccessorAddedAfterTheLostOnes) {
   std::vector<size_t> other_indexes = list_member_indexes();
   const size_t spare_index = other_indexes.back();
