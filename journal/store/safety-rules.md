@@ -76,5 +76,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `ledger.former_member_is_a_debt` | `store`: `ThirdFormerMemberIsNeededAfterTheRemovalOfTwo` | [redundancy-ledger](decisions/redundancy-ledger.md) |
 | | `ledger.racing_loss_is_counted` | `store`: `LossThatIsPublishedDuringAnUpdateOfTheTableCounts` | [redundancy-ledger](decisions/redundancy-ledger.md) |
 | A stripe that looks unfinished is kept while the ledger allows that it was lost. | `stripe.collector_reads_ledger` | `store_cluster`: `FirstFragmentThatReturnsAfterTheLossOfAllIsKept` | [redundancy-ledger](decisions/redundancy-ledger.md) |
+| Work that restores redundancy leaves space for writes. | `stripe.narrowing_leaves_client_space` | `store_cluster`: `NarrowingThatDoesNotFitLeavesSpaceForClients` | [repair-fills-the-cluster](bugs/repair-fills-the-cluster.md) |
+| | `store.repair_leaves_client_space` | `store_cluster`: `RepairThatDoesNotFitLeavesSpaceForClients` | [repair-fills-the-cluster](bugs/repair-fills-the-cluster.md) |
 | An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |
 | An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |

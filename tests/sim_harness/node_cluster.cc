@@ -103,6 +103,8 @@ void NodeCluster::start_node_if_stopped(simulator::Host& host) {
   if (host.is_running()) return;
   node::NodeOptions options = options_;
   options.record = make_node_record(get_node_id(host), host);
+  if (const uint64_t limit = options.store.local_store.capacity_limit_bytes; limit != 0)
+    options.record.set_capacity_bytes(limit);
   simulator::SimulatedRuntime& control_runtime = host.add_runtime();
   node::NodeEnvironment environment{
       .control_runtime = control_runtime,

@@ -1,5 +1,6 @@
 // Repair, handoff and the compaction of stripes when nodes run out of space.
 
+#include "store/placement/space_budget.h"
 #include "store_cluster/stripe_cluster.h"
 #include "support/status_matchers.h"
 
@@ -40,6 +41,35 @@ std::vector<StoreUsage> list_usage(StoreCluster& cluster) {
     usage.push_back(cluster.find_store(id)->get_usage());
   }
   return usage;
+}
+
+// Background work stops earlier, so clients take the rest.
+void put_until_three_nodes_are_full(StoreCluster& cluster) {
+  while (std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full) < 3) {
+    ASSERT_OK(cluster.put(cluster.create_objects(20)));
+  }
+}
+
+void lose_node(StoreCluster& cluster, NodeId id) {
+  cluster.get_store_host(id).kill();
+  cluster.set_node_state(id, meta::NODE_STATE_LOST);
+}
+
+// Fails unless background work has come near floor_bytes, and has left a quarter of
+// fold_reserve_bytes for clients on the three nodes that they need.
+Status check_client_space(StoreCluster& cluster, uint64_t floor_bytes) {
+  std::vector<StoreUsage> all_usage = list_usage(cluster);
+  std::ranges::sort(all_usage, std::greater(), &StoreUsage::headroom_bytes);
+  const StoreUsage& usage = all_usage.at(copy_count - 1);
+  if (usage.headroom_bytes < usage.fold_reserve_bytes / 4 * 5) {
+    return make_error(StatusCode::kUnknown, "clients lack space: headroom_bytes={}",
+                      usage.headroom_bytes);
+  }
+  if (usage.headroom_bytes > floor_bytes + usage.fold_reserve_bytes) {
+    return make_error(StatusCode::kUnknown, "the work has ended early: headroom_bytes={}",
+                      usage.headroom_bytes);
+  }
+  return {};
 }
 
 // Omits one block in omitted_interval, so that each stripe has some garbage.
@@ -104,7 +134,7 @@ TEST(FullClusterTest, CancelledDrainFreesTheSurplusCopies) {
   const auto blocks = fill_to_ratio(cluster, 0.66);
   set_draining(cluster, NodeId{6}, true);
   cluster.run_for(1min);
-  ASSERT_GE(std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full), 3);
+  put_until_three_nodes_are_full(cluster);
   set_draining(cluster, NodeId{6}, false);
   cluster.run_for(3min);
   EXPECT_OK(cluster.check_repair(blocks));
@@ -118,7 +148,7 @@ TEST(FullClusterTest, ReturnOfALostNodeFreesTheSurplusCopies) {
   cluster.get_store_host(NodeId{6}).kill();
   cluster.set_node_state(NodeId{6}, meta::NODE_STATE_LOST);
   cluster.run_for(1min);
-  ASSERT_GE(std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full), 3);
+  put_until_three_nodes_are_full(cluster);
   ASSERT_OK(cluster.restart_node(NodeId{6}));
   cluster.set_node_state(NodeId{6}, meta::NODE_STATE_UP);
   cluster.run_for(3min);
@@ -193,7 +223,7 @@ void expect_reserves_after_narrowing(size_t omitted_interval) {
     cluster.run_cycle(blocks).IgnoreError();
   }
   cluster.run_for(20s);
-  ASSERT_TRUE(cluster.get_placement().has_full_nodes());
+  EXPECT_FALSE(cluster.get_placement().has_full_nodes());
   for (const StoreUsage& usage : list_usage(cluster)) {
     EXPECT_GT(usage.headroom_bytes, usage.fold_reserve_bytes / 2);
   }
@@ -205,6 +235,69 @@ TEST(FullClusterTest, NarrowingLeavesTheReserves) { expect_reserves_after_narrow
 // With 25% of garbage, 2+2 takes less space than five fragments of 3+2, and more than four.
 TEST(FullClusterTest, NarrowingDoesNotCountALostFragmentAsFreedSpace) {
   expect_reserves_after_narrowing(4);
+}
+
+Status narrow_after_losses(double fill_ratio, std::initializer_list<uint32_t> lost_ids) {
+  StripeCluster cluster(make_small_options());
+  const auto blocks = fill_to_ratio(cluster, fill_ratio);
+  for (const uint32_t id : lost_ids) lose_node(cluster, NodeId{id});
+  for (int cycle_count = 0; cycle_count < 4; ++cycle_count) {
+    cluster.run_for(70s);
+    cluster.run_cycle(blocks).IgnoreError();
+  }
+  cluster.run_for(20s);
+  VARVE_RETURN_IF_ERROR(check_client_space(cluster, compute_narrowing_floor(node_capacity_bytes)));
+  return cluster.read_and_compare(blocks);
+}
+
+TEST(FullClusterTest, NarrowingThatDoesNotFitLeavesSpaceForClients) {
+  expect_rule_is_necessary("stripe.narrowing_leaves_client_space", "clients lack space",
+                           [] { return narrow_after_losses(0.46, {5, 6}); });
+  EXPECT_OK(narrow_after_losses(0.61, {6}));
+}
+
+TEST(FullClusterTest, NarrowingThatFitsIsCompleted) {
+  StripeCluster cluster(make_small_options());
+  const auto blocks = fill_to_ratio(cluster, 0.42);
+  lose_node(cluster, NodeId{6});
+  for (int cycle_count = 0; cycle_count < 4; ++cycle_count) {
+    cluster.run_for(70s);
+    cluster.run_cycle(blocks).IgnoreError();
+  }
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+}
+
+TEST(FullClusterTest, RepairThatDoesNotFitLeavesSpaceForClients) {
+  expect_rule_is_necessary("store.repair_leaves_client_space", "clients lack space", [] {
+    StoreCluster cluster(make_small_options());
+    const auto blocks = fill_to_ratio(cluster, 0.7);
+    lose_node(cluster, NodeId{6});
+    cluster.run_for(3min);
+    VARVE_RETURN_IF_ERROR(check_client_space(cluster, compute_repair_floor(node_capacity_bytes)));
+    return cluster.read_and_compare(blocks);
+  });
+}
+
+// The node only gets back its own share, which clients had space to write.
+TEST(FullClusterTest, WipedNodeIsRefilledBeyondTheRepairFloor) {
+  StoreCluster cluster(make_small_options());
+  const uint64_t floor_bytes = compute_repair_floor(node_capacity_bytes);
+  StoreCluster::Objects blocks;
+  const auto get_fullest_id = [&] {
+    return std::ranges::min(cluster.get_store_ids(), {}, [&](NodeId id) {
+      return cluster.find_store(id)->get_usage().headroom_bytes;
+    });
+  };
+  while (!cluster.find_store(get_fullest_id())->get_usage().is_full) {
+    const auto new_blocks = cluster.create_objects(50);
+    ASSERT_OK(cluster.put(new_blocks));
+    std::ranges::copy(new_blocks, std::back_inserter(blocks));
+  }
+  const NodeId id = get_fullest_id();
+  ASSERT_OK(cluster.wipe_and_restart_node(id));
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.check_repair(blocks));
+  EXPECT_LT(cluster.find_store(id)->get_usage().headroom_bytes, floor_bytes);
 }
 
 // Every group of 3+2 includes the full node, so puts use 2+2 on the other four.

@@ -43,6 +43,11 @@ StoreCluster::StoreCluster(StoreClusterOptions options)
 
 Task<Status> StoreCluster::open_store_node(SimulatedNode& node) {
   if (node.get_record().store_address().empty()) co_return Status();
+  // A real node registers its limit as its capacity.
+  if (const uint64_t limit = options_.node.local_store.capacity_limit_bytes;
+      limit != 0 && node.get_record().capacity_bytes() > limit) {
+    node.update_record([=](meta::NodeRecord& record) { record.set_capacity_bytes(limit); });
+  }
   auto result = co_await StoreNode::open(node.get_context(), node.get_rpc_server(), options_.node);
   if (options_.confirms_empty_directories &&
       absl::StrContains(result.status().message(), empty_confirmation_file_name)) {

@@ -21,6 +21,11 @@ bool HeadroomEstimator::has_sample_since(NodeId id, MonotonicTime time) const {
   return sample != samples_.end() && sample->time >= time;
 }
 
+std::optional<uint64_t> HeadroomEstimator::find_headroom_bytes(NodeId id) const {
+  const auto* const sample = std::ranges::find(samples_, id, &Sample::node_id);
+  return sample == samples_.end() ? std::nullopt : std::optional(sample->headroom_bytes);
+}
+
 void HeadroomEstimator::insert_sample(const Sample& sample) {
   const auto* const previous = std::ranges::find(samples_, sample.node_id, &Sample::node_id);
   if (previous != samples_.end()) {

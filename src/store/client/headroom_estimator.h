@@ -27,6 +27,8 @@ class HeadroomEstimator {
   void add_sample(const Sample& sample);
   void add_samples(const HeadroomEstimator& other);
   bool has_sample_since(NodeId id, MonotonicTime time) const;
+  // Returns nullopt if the node has no recent sample.
+  std::optional<uint64_t> find_headroom_bytes(NodeId id) const;
   // Returns nullopt before the first sample.
   std::optional<uint64_t> get_headroom_bytes() const { return headroom_bytes_; }
 

@@ -201,7 +201,8 @@ Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& chan
       context_.health.record_response(request.node_id, channel.kind, *send_time);
     }
   } else if (absl::IsResourceExhausted(response.status())) {
-    record_headroom(request.node_id, 0);
+    // A node can refuse repair while it has space for clients.
+    if (request.priority != Priority::repair) record_headroom(request.node_id, 0);
   } else if (!absl::IsFailedPrecondition(response.status())) {
     suspect_node(request.node_id, channel.kind, *send_time);
   }

@@ -55,6 +55,8 @@ void PlacementView::replace_table(const std::vector<meta::KeyValue>& entries) {
 
 void PlacementView::replace_full_nodes(const std::vector<meta::KeyValue>& entries) {
   full_node_ids_.clear();
+  may_collection_free_space_ =
+      std::ranges::count(entries, expected_space_key, &meta::KeyValue::key) > 0;
   for (const meta::KeyValue& entry : entries) {
     uint32_t id = 0;
     if (absl::SimpleAtoi(entry.key.substr(std::strlen(full_node_key_prefix)), &id)) {

@@ -9,6 +9,8 @@ namespace varve::store {
 
 // A node's key with this prefix exists while the node has only its reserves left.
 inline constexpr const char* full_node_key_prefix = "store/full/";
+// It exists while automatic collection may free space on nodes that are or become full.
+inline constexpr const char* expected_space_key = "store/full/collection";
 
 // Returns the members of table and all other store nodes that are not removed.
 std::set<NodeId> list_possible_holders(const PartitionTable& table,
@@ -36,6 +38,8 @@ class PlacementView {
   bool is_node_full(NodeId id) const { return full_node_ids_.contains(id); }
   // Counts only the members that are not draining. The key of a node that has left stays.
   bool has_full_nodes() const;
+  // True if expected_space_key exists.
+  bool may_collection_free_space() const { return may_collection_free_space_; }
 
  private:
   void replace_table(const std::vector<meta::KeyValue>& entries);
@@ -45,6 +49,7 @@ class PlacementView {
   std::shared_ptr<const PartitionTable> table_ = std::make_shared<PartitionTable>();
   TableVersion newest_version_{};
   std::set<NodeId> full_node_ids_;
+  bool may_collection_free_space_ = false;
   meta::PrefixWatcher table_watcher_;
   meta::PrefixWatcher full_node_watcher_;
   TaskGroup fetch_task_;

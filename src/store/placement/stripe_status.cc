@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "store/placement/space_budget.h"
+
 namespace varve::store {
 
 namespace {
@@ -47,8 +49,14 @@ std::string describe_narrowing(const PartitionTable& table, const std::set<Group
   }
   const double growth = std::max(compute_expansion(new_code) / old_expansion - 1, 0.0);
   const auto needed_bytes = static_cast<uint64_t>(growth * static_cast<double>(status.live_bytes));
-  const bool has_space =
-      needed_bytes < status.available_bytes && !find_undersized_single_node(table, status);
+  std::set<NodeId> draining_ids;
+  for (const auto& [id, member] : table.members) {
+    if (member.is_draining) draining_ids.insert(id);
+  }
+  const std::optional<SpaceForecast> forecast = forecast_space(status, draining_ids);
+  const bool has_space = (!forecast || forecast->does_fit()) &&
+                         needed_bytes < status.available_bytes &&
+                         !find_undersized_single_node(table, status);
   return fmt::format(
       "{} stripe groups have too few nodes or failure domains, so collection copies their blocks "
       "into a narrower code, which needs up to {} more bytes; {}",

@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
+#include "store/placement/space_budget.h"
 
 namespace varve::store {
 
@@ -214,9 +215,10 @@ Repairer::Targets Repairer::select_targets(const PartitionEntry& entry,
   const auto can_accept = [&](size_t target) {
     const bool ignores_space = target == handoff_target && state.refused_cursor;
     return std::ranges::all_of(get_receivers(entry, target), [&](const NodeId& id) {
-      const bool lacks_space = state.space_retry_times[&id - entry.owners.data()] >
-                                   context_.runtime.get_monotonic_time() &&
-                               placement_.is_node_full(id);
+      const bool lacks_space =
+          state.space_retry_times[&id - entry.owners.data()] >
+              context_.runtime.get_monotonic_time() &&
+          (placement_.is_node_full(id) || has_departing_store_nodes(context_.membership));
       return copier_.is_writable(id) && (ignores_space || !lacks_space);
     });
   };

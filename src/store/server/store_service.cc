@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "store/compat/previous_release_sender.h"
+#include "store/placement/space_budget.h"
 #include "store/protocol/stripe_protocol.h"
 #include "store/server/repair_progress.h"
 
@@ -22,8 +23,14 @@ bool acknowledges_copies(rpc::Method method) {
 
 }  // namespace
 
-Status check_space_for_repair(const LocalStore& store, Priority priority) {
-  if (priority != Priority::repair || !store.get_usage().is_full) return {};
+Status check_space_for_repair(const LocalStore& store, const meta::Membership& membership,
+                              Priority priority) {
+  if (priority != Priority::repair) return {};
+  const StoreUsage usage = store.get_usage();
+  const bool needs_client_space =
+      usage.headroom_bytes <= compute_repair_floor(usage.capacity_bytes) &&
+      has_departing_store_nodes(membership) && is_rule_enforced("store.repair_leaves_client_space");
+  if (!usage.is_full && !needs_client_space) return {};
   return absl::ResourceExhaustedError("a store node is too full for repair");
 }
 
@@ -102,7 +109,8 @@ Task<Result<BufferChain>> StoreService::handle_request(rpc::Method method,
 Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<EncodedObject> objects, parse_object_list(request.payload));
   request.payload = {};  // LocalStore::put releases the last references before it waits.
-  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, request.header.priority));
+  VARVE_CO_RETURN_IF_ERROR(
+      check_space_for_repair(store_, context_.membership, request.header.priority));
   const std::vector<Hash> hashes = collect_hashes(objects);
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };

@@ -9,8 +9,10 @@
 
 namespace varve::store {
 
-// Refuses repair on a full node: the reserves are for folding acknowledged writes.
-Status check_space_for_repair(const LocalStore& store, Priority priority);
+// Refuses repair on a full node, whose reserves are for folding acknowledged writes, and below
+// compute_repair_floor while the node takes over the share of another.
+Status check_space_for_repair(const LocalStore& store, const meta::Membership& membership,
+                              Priority priority);
 
 // Serves puts, probes and gets from a LocalStore. Puts and probes are both writes here, because
 // either acknowledges a copy.

@@ -336,7 +336,7 @@ Task<Status> StripeRepairer::restore_fragment(const PartitionTable& table, Fragm
   if (placement_.get_table()->members.size() < table.members.size()) {
     co_return make_error(StatusCode::kAborted, "table_version={} is stale", table.version);
   }
-  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, Priority::repair));
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, context_.membership, Priority::repair));
   const StripeCode code = table.groups[id.stripe_id.group_index].code;
   VARVE_CO_ASSIGN_OR_RETURN(const EncodedObject record,
                             co_await decoder_.decode_fragment(id, inventory));

@@ -28,9 +28,13 @@ Result<CollectorId> take_collector_id(Buffer& payload) {
 
 }  // namespace
 
-FragmentService::FragmentService(Runtime& runtime, LocalStore& store, PlacementView& placement,
-                                 StripeRepairer& repairer)
-    : runtime_(runtime), store_(store), placement_(placement), repairer_(repairer) {}
+FragmentService::FragmentService(meta::NodeContext context, LocalStore& store,
+                                 PlacementView& placement, StripeRepairer& repairer)
+    : runtime_(context.runtime),
+      membership_(context.membership),
+      store_(store),
+      placement_(placement),
+      repairer_(repairer) {}
 
 void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& server) {
   const auto add_handler = [&](rpc::Method method, auto handler, auto... arguments) {
@@ -126,7 +130,7 @@ FragmentService::Response FragmentService::put_fragment(bool is_used, Request& r
   }
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
   const StoreRequestHeader& header = request.header;
-  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, header.priority));
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, membership_, header.priority));
   Task<Status> put = is_used
                          ? store_.put(std::move(records), header.get_object_class(),
                                       header.gc_epoch, header.priority)

@@ -16,7 +16,7 @@ namespace varve::store {
 // Thread: owned by one event loop.
 class FragmentService {
  public:
-  FragmentService(Runtime& runtime, LocalStore& store, PlacementView& placement,
+  FragmentService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                   StripeRepairer& repairer);
 
   void register_handlers(StoreService& service, rpc::RpcServer& server);
@@ -64,6 +64,7 @@ class FragmentService {
                                                              Priority priority);
 
   Runtime& runtime_;
+  const meta::Membership& membership_;
   LocalStore& store_;
   PlacementView& placement_;
   StripeRepairer& repairer_;

@@ -6,6 +6,7 @@
 #include "runtime/cross_thread.h"
 #include "store/client/restart_detector.h"
 #include "store/client/stripe_writer.h"
+#include "store/placement/space_budget.h"
 
 namespace varve::store {
 
@@ -23,13 +24,32 @@ constexpr uint64_t min_headroom_for_batches =
     4 * max_concurrent_batch_count * batch_survivor_count * block_size;
 
 // Batches that take more space than they free would overshoot the limit at which nodes are full.
-bool has_space_for_batches(const PlacementView& placement, const StorePeers& peers,
-                           bool is_narrowing) {
-  if (!placement.has_full_nodes() && !is_narrowing) return true;
+bool has_space_for_batches(const PlacementView& placement, const StorePeers& peers) {
+  if (!placement.has_full_nodes()) return true;
   const auto has_space = [&](NodeId id) { return !placement.is_node_full(id); };
   const auto node_count = std::ranges::count_if(peers.list_writable_nodes(), has_space);
   return std::cmp_greater_equal(node_count, copy_count) &&
          peers.get_headroom_bytes().value_or(0) >= min_headroom_for_batches;
+}
+
+// True if the nodes that clients need for their writes would each keep compute_narrowing_floor
+// after byte_count more. It judges by the nodes that have responded recently.
+bool has_space_for_narrowing(const PlacementView& placement, StorePeers& peers,
+                             uint64_t byte_count) {
+  size_t short_count = 0, spare_count = 0;
+  for (const auto& [id, member] : placement.get_table()->members) {
+    if (member.is_draining || !peers.is_writable(id)) continue;
+    const uint64_t floor_bytes = is_rule_enforced("stripe.narrowing_leaves_client_space")
+                                     ? compute_narrowing_floor(member.capacity_bytes)
+                                     : 0;
+    const auto headroom_bytes = peers.get_headroom_estimator().find_headroom_bytes(id);
+    if (placement.is_node_full(id)) {
+      ++short_count;
+    } else if (headroom_bytes) {
+      ++(*headroom_bytes > floor_bytes + byte_count ? spare_count : short_count);
+    }
+  }
+  return short_count == 0 || spare_count >= std::max(copy_count, short_count);
 }
 
 std::vector<Hash> collect_entry_hashes(std::span<const ManifestEntry> entries) {
@@ -162,8 +182,9 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
     co_return Status();
   }
   // Without space for whole batches, each stripe is freed before the next is copied.
-  const bool is_full = !has_space_for_batches(
-      placement_, peers_, table->needs_narrowing(table->groups[id.group_index]));
+  const bool is_full = !has_space_for_batches(placement_, peers_) ||
+                       (table->needs_narrowing(table->groups[id.group_index]) &&
+                        !has_space_for_narrowing(placement_, peers_, min_headroom_for_batches));
   const Semaphore::Permit slot =
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
   Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;
@@ -314,9 +335,16 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
     const StripeGroup& group = placement_.get_table()->groups[stripe.id.group_index];
     return can_free_full_member(placement_, peers_, group);
   };
-  if (frees_space || !placement_.has_full_nodes() ||
-      (!batch.stripes.empty() && std::ranges::all_of(batch.stripes, frees_member)) ||
-      has_space_for_batches(placement_, peers_, /*is_narrowing=*/true)) {
+  const auto is_narrowed = [&](const RetiredStripe& stripe) {
+    const PartitionTable& table = *placement_.get_table();
+    return table.needs_narrowing(table.groups[stripe.id.group_index]);
+  };
+  // Narrowing only restores spare redundancy, so it ends while clients still have space.
+  const bool has_space = has_space_for_batches(placement_, peers_) &&
+                         (std::ranges::none_of(batch.stripes, is_narrowed) ||
+                          has_space_for_narrowing(placement_, peers_, /*byte_count=*/0));
+  if (frees_space || has_space ||
+      (!batch.stripes.empty() && std::ranges::all_of(batch.stripes, frees_member))) {
     status = co_await put_and_record(store_, std::move(batch.survivors), request_.gc_epoch,
                                      frees_space ? Priority::compaction : Priority::fold);
   }

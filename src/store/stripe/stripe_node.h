@@ -14,7 +14,7 @@ struct StripeNode {
       : placement(view),
         peers(context, placement, options.peers),
         repairer(context, store, placement, peers, options),
-        service(context.runtime, store, placement, repairer),
+        service(context, store, placement, repairer),
         scrubber(context, store, placement, peers, repairer),
         locator_scrubber(context, store, placement, peers),
         unique_bytes(store, placement) {}
