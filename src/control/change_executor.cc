@@ -10,6 +10,7 @@
 #include "control/node_lifecycle.h"
 #include "control/removal_guard.h"
 #include "control/snapshot_handlers.h"
+#include "control/space_checks.h"
 #include "disk/catalog/catalog.h"
 #include "runtime/combinators.h"
 
@@ -18,6 +19,14 @@ namespace {
 
 constexpr size_t max_concurrent_disk_count = 64;
 constexpr Duration max_retention = std::chrono::years(100);
+
+Task<Status> drain_node(meta::NodeContext context, StatusCollector& status_collector, NodeId id,
+                        meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(const ClusterObservation observation,
+                            co_await status_collector.observe_current_state());
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_drain(observation, id));
+  co_return co_await set_node_draining(context, id, /*is_draining=*/true, guard);
+}
 
 Result<Duration> convert_retention(uint64_t retention_ns) {
   if (retention_ns == 0 || std::cmp_greater(retention_ns, max_retention.count())) {
@@ -140,7 +149,8 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kDrainNode:
       VARVE_CO_RETURN_IF_ERROR(
           co_await context_.membership.check_upgrade_is_complete("draining a node"));
-      co_return co_await set_node_draining(context_, NodeId{change.drain_node()}, true, guard);
+      co_return co_await drain_node(context_, status_collector_, NodeId{change.drain_node()},
+                                    guard);
     case admin::Change::kCancelDrain:
       co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false, guard);
     case admin::Change::kRemoveNode:

@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
+#include "control/space_checks.h"
 #include "control/status_collector.h"
 #include "gc/damage_report.h"
 #include "gc/gc_protocol.h"
@@ -195,8 +196,9 @@ class StatusBuilder {
       add_reason(Health::unavailable, "fewer than three store nodes accept data");
     // The condition on which StoreClient refuses writes.
     if (full_node_count_ > 0 && non_full_node_count_ < std::max(write_quorum, full_node_count_)) {
-      add_reason(Health::partly_unavailable, "{} of {} store nodes are full, so writes fail",
-                 full_node_count_, full_node_count_ + non_full_node_count_);
+      add_reason(Health::partly_unavailable,
+                 "{} of {} store nodes are full, so writes fail or wait", full_node_count_,
+                 full_node_count_ + non_full_node_count_);
     }
     if (store.unreadable_partition_count > 0) {
       add_reason(Health::partly_unavailable,
@@ -212,6 +214,7 @@ class StatusBuilder {
                  "{} partitions may have objects that depend on one failure domain",
                  store.single_domain_partition_count);
     }
+    if (const auto warning = find_space_warning(observation_)) status_.add_warnings(*warning);
     for (const std::string& condition : store.blocking_conditions) {
       add_reason(Health::ok, "{}", condition);
     }
