@@ -76,6 +76,14 @@ std::string_view find_immediate_reason(const GcScheduleOptions& options, const G
   return !baseline.summary.warnings().empty() && is_repeat_due ? "retry" : "";
 }
 
+bool may_free_more_space(const GcSummary& cycle) {
+  constexpr uint64_t live_bytes_per_negligible_byte = 100;
+  uint64_t live_bytes = 0;
+  for (const GcUsage& node : cycle.final_usage()) live_bytes += node.live_bytes();
+  return cycle.has_ended_early() || std::ranges::none_of(cycle.final_usage(), &GcUsage::is_full) ||
+         cycle.deleted_bytes() > live_bytes / live_bytes_per_negligible_byte;
+}
+
 Duration get_estimate_interval(const GcScheduleOptions& options) {
   return std::clamp(options.retention / estimates_per_retention, options.min_interval,
                     options.max_interval);

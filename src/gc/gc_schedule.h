@@ -38,6 +38,9 @@ bool is_check_due(const GcDamageReport& damage, bool is_repeat_due);
 std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
                                        const UsageList& usage, bool has_lost_copies);
 
+// False if the cycle ran to its end, freed a negligible share of the bytes, and left nodes full.
+bool may_free_more_space(const GcSummary& cycle);
+
 Duration get_estimate_interval(const GcScheduleOptions& options);
 // Returns the objects that a cycle is expected to free, counting each once.
 uint64_t estimate_garbage_count(const GcSummary& last_cycle, const GcEstimate& estimate);

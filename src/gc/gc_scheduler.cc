@@ -6,12 +6,16 @@
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
 #include "gc/unchecked_losses.h"
+#include "meta/transaction_runner.h"
 #include "store/controller/ledger_access.h"
+#include "store/placement/space_budget.h"
 
 namespace varve::gc {
 
 namespace {
 constexpr Duration transient_retry_delay = 1s;
+// Writes may be waiting for the next cycle.
+constexpr Duration full_node_poll_interval = 1s;
 constexpr Duration damage_retry_delay = 1min;
 // Estimates take at most a fifth of the time.
 constexpr int pause_per_estimate_duration = 4;
@@ -35,14 +39,38 @@ Task<> GcScheduler::run_schedule() {
     Duration delay = options_.usage_poll_interval;
     // The coordinator logs and records its errors, and the next iteration tries again.
     if (context_.membership.is_upgrade_complete()) {
+      (co_await publish_space_expectation()).IgnoreError();
       if (is_transient_error(co_await run_due_cycles()))
         delay = std::min(delay, transient_retry_delay);
+      (co_await publish_space_expectation()).IgnoreError();
+      if (placement_.has_full_nodes() && placement_.may_collection_free_space())
+        delay = std::min(delay, full_node_poll_interval);
     }
     if (!std::exchange(has_cycle_ended_early_, false) &&
         requests_.SerializeAsString() == known_requests) {
       co_await request_watcher_.wait_for_change(delay);
     }
   }
+}
+
+bool GcScheduler::lacks_space() const {
+  return store::lacks_nodes_with_space(placement_, context_.membership,
+                                       /*counts_down_nodes=*/false);
+}
+
+// The key exists before the nodes are full, so that no write fails while this loop reacts.
+Task<Status> GcScheduler::publish_space_expectation() {
+  if (!lacks_space()) is_garbage_exhausted_ = false;
+  const bool is_expected = options_.is_automatic && !is_garbage_exhausted_;
+  if (is_expected == placement_.may_collection_free_space()) co_return Status();
+  const auto update_key = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
+                              co_await attempt.read(store::expected_space_key));
+    if (is_expected && !entry.exists()) attempt.put(store::expected_space_key, "1");
+    if (!is_expected && entry.exists()) attempt.remove(store::expected_space_key);
+    co_return Status();
+  };
+  co_return (co_await meta::run_transaction(context_.meta, {}, update_key)).status();
 }
 
 Task<Status> GcScheduler::run_due_cycles() {
@@ -62,9 +90,13 @@ Task<Status> GcScheduler::run_due_cycles() {
     }
   }
   if (!reason.empty()) spdlog::info("gc cycle is due reason={}", reason);
+  // The marks of an earlier cycle keep what has become garbage since.
+  const bool begins_without_space = !record.has_open_cycle() && lacks_space();
   const auto result =
       co_await coordinator_.run_cycles(requests_, !reason.empty(), reason == narrowing_reason);
   has_cycle_ended_early_ = result.ok() && result->last_summary().has_ended_early();
+  if (result.ok() && begins_without_space)
+    is_garbage_exhausted_ |= !may_free_more_space(result->last_summary());
   co_return result.status();
 }
 
@@ -85,6 +117,8 @@ Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& rec
         : "";
   }
   if (record.has_failure()) co_return "retry";
+  // Writes are waiting, so a pause between cycles would gain them nothing.
+  if (lacks_space() && !is_garbage_exhausted_) co_return "full";
   if (initial_summary_.final_usage_size() < usage.size()) {
     *initial_summary_.mutable_final_usage() = usage;
   }

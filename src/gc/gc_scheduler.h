@@ -15,6 +15,9 @@ class GcScheduler {
  private:
   Task<> run_schedule();
   Task<Status> run_due_cycles();
+  bool lacks_space() const;
+  // Tells the disk servers whether writes should wait for space, instead of failing.
+  Task<Status> publish_space_expectation();
   // Returns why a new cycle is due, or an empty string.
   Task<Result<std::string_view>> find_reason(const GcCycleRecord& record);
 
@@ -26,6 +29,8 @@ class GcScheduler {
   GcSummary initial_summary_;
   MonotonicTime next_estimate_time_ = MonotonicTime::min();
   bool has_cycle_ended_early_ = false;
+  // A whole cycle has not helped since clients ran out of space.
+  bool is_garbage_exhausted_ = false;
   store::PlacementView placement_{context_.meta};
   meta::PrefixWatcher request_watcher_;
   TaskGroup tasks_;

@@ -84,8 +84,8 @@ Task<Result<GcUsage>> GcService::get_usage(GcUsageRequest request) {
   response.set_node_id(get_value(context_.node_id));
   response.set_object_count(usage.object_count);
   response.set_live_bytes(usage.live_bytes);
-  response.set_free_bytes(
-      subtract_saturating(usage.headroom_bytes + usage.stored_bytes, usage.live_bytes));
+  response.set_free_bytes(subtract_saturating(usage.headroom_bytes + usage.stored_bytes,
+                                              usage.live_bytes + usage.fold_reserve_bytes));
   response.set_is_full(usage.is_full);
   response.set_needs_narrowing(
       store_node_.get_stripe_node().repairer.create_report().narrowing_groups_size() > 0);

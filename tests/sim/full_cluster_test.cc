@@ -73,6 +73,23 @@ class FullClusterSimulationTest : public testing::TestWithParam<Parameters> {
     }));
   }
 
+  // Overwrites the first 4 MiB of "large" at 4 MiB per second.
+  Task<Status> overwrite_for(Duration duration) {
+    constexpr Duration write_interval = 62500us;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto client, co_await connect_to_disk("large"));
+    Status status;
+    for (int64_t index = 0; index < duration / write_interval && status.ok(); ++index) {
+      const nbd::NbdRequest request{.command = nbd::NbdCommand::write,
+                                    .offset = static_cast<uint64_t>(index % 16) * write_size,
+                                    .length = write_size,
+                                    .payload = draw_bytes(write_size)};
+      status = (co_await client->call(request)).status();
+      co_await sleep_for(write_interval);
+    }
+    co_await client->disconnect();
+    co_return status;
+  }
+
   // Many copies of the same blocks make a large map, which each clone stores again.
   Status write_kept_disk() {
     return cluster_.run(send_requests("kept", disk_size / write_size / 2, [&](size_t index) {
@@ -182,6 +199,39 @@ TEST_P(FullClusterSimulationTest, DeletionAndExpiryBringWritesBack) {
   EXPECT_OK(cluster_.run(verify_kept_disk()));
   EXPECT_OK(write_kept_disk());
   EXPECT_OK(cluster_.run(cluster_.check_health()));
+}
+
+// The writes outrun the schedule of collection, and the needed data takes a third of the space.
+TEST_P(FullClusterSimulationTest, WritesWaitForCollection) {
+  cluster_.run_for(10s);
+  ASSERT_OK(create_disk("large", 1s));
+  expect_rule_is_necessary("store.write_awaits_collection", "ENOSPC", [&] {
+    const Status status = cluster_.run(overwrite_for(20s));
+    return absl::IsResourceExhausted(status) ? absl::UnknownError("a write got ENOSPC") : status;
+  });
+}
+
+TEST_P(FullClusterSimulationTest, WritesFailOnceCollectionHasFreedNothing) {
+  cluster_.run_for(10s);
+  ASSERT_OK(create_disk("large", 72h));
+  const Duration start_time = cluster_.get_time();
+  EXPECT_EQ(fill_cluster().code(), StatusCode::kResourceExhausted);
+  // The verdict of a cycle ends the wait, before its timeout of a minute.
+  EXPECT_LT(cluster_.get_time() - start_time, 50s);
+}
+
+TEST_P(FullClusterSimulationTest, DrainThatDoesNotFitIsRefused) {
+  cluster_.run_for(10s);
+  ASSERT_OK(create_disk("large", 72h));
+  admin::Change drain, cancellation;
+  drain.set_drain_node(1);
+  cancellation.set_cancel_drain(1);
+  ASSERT_OK(apply_change(drain));
+  ASSERT_OK(apply_change(cancellation));
+  ASSERT_EQ(fill_cluster().code(), StatusCode::kResourceExhausted);
+  const Status status = apply_change(drain);
+  EXPECT_EQ(status.code(), StatusCode::kFailedPrecondition);
+  EXPECT_TRUE(status.message().find("on 4 nodes, which have") != std::string::npos) << status;
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -8,6 +8,9 @@ namespace varve::disk {
 
 Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, GcEpoch gc_epoch,
                                    bool is_pipelined) {
+  // The write is not admitted yet, so its blocks must not take the reserve of folds.
+  if (store.awaits_nodes_with_space())
+    co_return absl::ResourceExhaustedError("the cluster is full");
   std::vector<Hash> hashes(payload.size() / block_size);
   uint32_t stored_bytes = 0;
   store::ObjectWriter writer(store, gc_epoch);

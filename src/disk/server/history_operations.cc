@@ -152,7 +152,8 @@ Status check_replayable(const history::HistoryEntry& entry, const DiskRecord& ta
 Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
                                       OwnerRequest::Replay request, meta::OperationGuard guard) {
   ServerContext& context = stream.get_state().context;
-  if (context.store.is_full()) co_return absl::ResourceExhaustedError("the cluster is full");
+  if (context.store.is_full() || context.store.awaits_nodes_with_space())
+    co_return absl::ResourceExhaustedError("the cluster is full");
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<history::HistoryEntry> entries,
                             co_await read_replay_step(context.history, std::move(request)));
   const uint64_t size_bytes = disk.record.value.size_bytes();

@@ -2,9 +2,11 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include "base/safety_rule.h"
 #include "base/slices.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
+#include "store/placement/space_budget.h"
 
 namespace varve::store {
 
@@ -38,6 +40,15 @@ Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects,
   objects.resize(unique_count);
 }
 
+// Otherwise a loop that was idle between two shortages would not wait in the second.
+Task<> reset_stale_space_deadline(const StoreClient& client,
+                                  const std::optional<MonotonicTime>& deadline) {
+  while (true) {
+    co_await sleep_for(1s);
+    if (deadline) client.awaits_nodes_with_space();
+  }
+}
+
 }  // namespace
 
 StoreClient::StoreClient(meta::NodeContext context, ObjectCache& cache, StoreClientOptions options)
@@ -55,6 +66,7 @@ StoreClient::StoreClient(meta::NodeContext context, ObjectCache& cache, StoreCli
 Task<> StoreClient::poll_headroom_once_needed() {
   co_await is_headroom_needed_.wait_for_value();
   open_connections();
+  tasks_.spawn(reset_stale_space_deadline(*this, space_deadline_));
   co_await peers_.poll_headroom();
 }
 
@@ -290,11 +302,17 @@ bool StoreClient::is_full() const {
   return !awaits_nodes_with_space() && lacks_nodes_with_space(/*counts_down_nodes=*/false);
 }
 
-// ENOSPC pauses a VM until an administrator resumes it, which a node's restart must not cause.
+// ENOSPC pauses a VM until an administrator resumes it, which neither a node's restart nor garbage
+// must cause.
 bool StoreClient::awaits_nodes_with_space() const {
   constexpr Duration max_wait = 1min;
-  if (!lacks_nodes_with_space(/*counts_down_nodes=*/false) ||
-      lacks_nodes_with_space(/*counts_down_nodes=*/true)) {
+  if (!lacks_nodes_with_space(/*counts_down_nodes=*/false)) {
+    space_deadline_.reset();
+    return false;
+  }
+  const bool awaits_collection =
+      placement_.may_collection_free_space() && is_rule_enforced("store.write_awaits_collection");
+  if (!awaits_collection && lacks_nodes_with_space(/*counts_down_nodes=*/true)) {
     space_deadline_.reset();
     return false;
   }
@@ -304,15 +322,7 @@ bool StoreClient::awaits_nodes_with_space() const {
 }
 
 bool StoreClient::lacks_nodes_with_space(bool counts_down_nodes) const {
-  if (!placement_.has_full_nodes()) return false;
-  size_t full_count = 0, usable_count = 0;
-  for (const auto& [id, member] : placement_.get_table()->members) {
-    const meta::NodeRecord* const record = context_.membership.find_node(id);
-    if (member.is_draining || record == nullptr) continue;
-    if (record->state() != meta::NODE_STATE_UP && !counts_down_nodes) continue;
-    ++(placement_.is_node_full(id) ? full_count : usable_count);
-  }
-  return full_count > 0 && usable_count < std::max(copy_count, full_count);
+  return store::lacks_nodes_with_space(placement_, context_.membership, counts_down_nodes);
 }
 
 uint64_t StoreClient::estimate_headroom_per_node() const {

@@ -58,8 +58,10 @@ std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
   constexpr double min_ratio = 0.1, max_ratio = 0.5;
   if (is_thorough || usage.is_full) return min_ratio;
+  // The ratio reaches its minimum before clients run out of space.
+  const uint64_t free_bytes = subtract_saturating(usage.headroom_bytes, usage.fold_reserve_bytes);
   const double free_ratio =
-      static_cast<double>(usage.headroom_bytes) / static_cast<double>(usage.stored_bytes + 1);
+      static_cast<double>(free_bytes) / static_cast<double>(usage.stored_bytes + 1);
   return std::clamp(2 * free_ratio, min_ratio, max_ratio);
 }
 
