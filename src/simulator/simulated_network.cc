@@ -31,7 +31,9 @@ bool matches_link(const LinkFilter& filter, const LinkFilter& link) {
   }
   return (filter.source == nullptr || filter.source == link.source) &&
          (filter.destination == nullptr || filter.destination == link.destination) &&
-         (filter.port == 0 || filter.port == link.port);
+         (filter.port == 0 || filter.port == link.port) &&
+         (filter.server == nullptr || filter.server == link.server) &&
+         filter.min_size <= link.min_size;
 }
 
 }  // namespace
@@ -81,11 +83,11 @@ void SimulatedNetwork::unblock_all() {
   retry_blocked_traffic();
 }
 
-bool SimulatedNetwork::is_blocked(const Host& source, const Host& destination, int port) const {
-  if (!destination.is_powered()) return true;
+bool SimulatedNetwork::is_blocked(const LinkFilter& packet) const {
+  if (!packet.destination->is_powered()) return true;
   for (const auto& [id, filters] : blocks_) {
     for (const LinkFilter& filter : filters) {
-      if (matches_link(filter, {&source, &destination, port})) return true;
+      if (matches_link(filter, packet)) return true;
     }
   }
   return false;
@@ -104,8 +106,8 @@ Task<Result<std::unique_ptr<Socket>>> SimulatedNetwork::connect(Host& source, st
   co_await sleep_for(draw_latency());
   Host* destination = simulator_.find_host(target.host_name);
   const Duration deadline = simulator_.get_time() + options_.connect_timeout;
-  while (destination != nullptr && (is_blocked(source, *destination, target.port) ||
-                                    is_blocked(*destination, source, target.port))) {
+  while (destination != nullptr && (is_blocked({&source, destination, target.port, destination}) ||
+                                    is_blocked({destination, &source, target.port, destination}))) {
     if (simulator_.get_time() >= deadline) {
       co_return make_error(StatusCode::kUnavailable, "connecting to address={} timed out", address);
     }

@@ -36,6 +36,9 @@ struct LinkFilter {
   const Host* source = nullptr;
   const Host* destination = nullptr;
   int port = 0;  // The listening port of the connection, in either direction. Zero matches all.
+  const Host* server = nullptr;  // The host that has accepted the connection.
+  // The size of one send, in bytes. As in TCP, later sends wait behind one that is held.
+  size_t min_size = 0;
 };
 
 // TCP between simulated hosts. An address is HOST_NAME:PORT; 127.0.0.1 and Unix socket paths stay
@@ -62,9 +65,21 @@ class SimulatedNetwork {
   }
   // From all other hosts, etcd included.
   BlockId isolate(const Host& host) { return block({{&host, nullptr}, {nullptr, &host}}); }
+  BlockId block_port(const Host& server, int port) {
+    return block({{.port = port, .server = &server}});
+  }
+  // Like a link of host whose MTU is below that of the hosts, and which reports no error.
+  BlockId drop_large_packets(const Host& host, size_t mtu = 1500) {
+    return block(
+        {{.source = &host, .min_size = mtu + 1}, {.destination = &host, .min_size = mtu + 1}});
+  }
   void unblock(BlockId id);
   void unblock_all();
-  bool is_blocked(const Host& source, const Host& destination, int port = 0) const;
+  bool is_blocked(const Host& source, const Host& destination, int port = 0) const {
+    return is_blocked({&source, &destination, port});
+  }
+  // packet describes one packet, so it names both hosts.
+  bool is_blocked(const LinkFilter& packet) const;
   // Resets each connection that has a matching direction, at both ends.
   void reset_connections(LinkFilter filter);
   // Delays each packet that host sends to another by a further duration from this range.

@@ -52,8 +52,8 @@ class TcpEndpoint::SimulatedSocket final : public Socket {
 
 std::pair<std::unique_ptr<Socket>, std::unique_ptr<Socket>> TcpEndpoint::create_connection(
     SimulatedNetwork& network, Host& client, Host& server, int port) {
-  const auto client_end = std::make_shared<TcpEndpoint>(network, client, server, port);
-  const auto server_end = std::make_shared<TcpEndpoint>(network, server, client, port);
+  const auto client_end = std::make_shared<TcpEndpoint>(network, client, server, server, port);
+  const auto server_end = std::make_shared<TcpEndpoint>(network, server, client, server, port);
   client_end->peer_ = client_end->open_peer_ = server_end;
   server_end->peer_ = server_end->open_peer_ = client_end;
   network.endpoints_.insert(network.endpoints_.end(), {client_end, server_end});
@@ -80,7 +80,9 @@ void TcpEndpoint::delay_until_retransmission() {
 void TcpEndpoint::deliver_packets() {
   const Duration now = network_.simulator_.get_time();
   while (!incoming_packets_.empty() && incoming_packets_.front().arrival_time <= now) {
-    if (network_.is_blocked(peer_host_, host_, port_)) {
+    LinkFilter packet = get_incoming_link();
+    packet.min_size = incoming_packets_.front().bytes.size();
+    if (network_.is_blocked(packet)) {
       if (!std::exchange(is_blocked_, true)) {
         network_.blocked_receivers_.push_back(shared_from_this());
       }

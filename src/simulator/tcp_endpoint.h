@@ -11,14 +11,14 @@ namespace varve::simulator {
 // It is kept alive by its Socket and by those packets.
 class TcpEndpoint : public std::enable_shared_from_this<TcpEndpoint> {
  public:
-  TcpEndpoint(SimulatedNetwork& network, Host& host, Host& peer_host, int port)
-      : network_(network), host_(host), peer_host_(peer_host), port_(port) {}
+  TcpEndpoint(SimulatedNetwork& network, Host& host, Host& peer_host, Host& server, int port)
+      : network_(network), host_(host), peer_host_(peer_host), server_(server), port_(port) {}
 
   // Returns the client's and the server's Socket of a new connection.
   static std::pair<std::unique_ptr<Socket>, std::unique_ptr<Socket>> create_connection(
       SimulatedNetwork& network, Host& client, Host& server, int port);
 
-  LinkFilter get_incoming_link() const { return {&peer_host_, &host_, port_}; }
+  LinkFilter get_incoming_link() const { return {&peer_host_, &host_, port_, &server_}; }
   void reset_connection();
   // Moves the packets that are due, unless the link is blocked, into the receive buffer.
   void delay_until_retransmission();
@@ -45,6 +45,7 @@ class TcpEndpoint : public std::enable_shared_from_this<TcpEndpoint> {
   SimulatedNetwork& network_;
   Host& host_;
   Host& peer_host_;
+  Host& server_;
   int port_;
   // Cleared by close, which breaks the reference cycle.
   std::shared_ptr<TcpEndpoint> open_peer_;

@@ -52,6 +52,26 @@ TEST_F(SimulatedNetworkTest, OneWayBlockHoldsOneDirectionUntilHealed) {
   EXPECT_EQ(*receive_some(*server_), 1);
 }
 
+TEST_F(SimulatedNetworkTest, DroppedLargePacketHoldsLaterOnes) {
+  network_.get_options().short_read_probability = 0;
+  network_.drop_large_packets(server_host_, /*mtu=*/2);
+  ASSERT_OK(send_text(*client_, "ab"));
+  EXPECT_EQ(*receive_some(*server_), 2);
+  ASSERT_OK(send_text(*client_, "abc"));
+  ASSERT_OK(send_text(*client_, "d"));
+  EXPECT_EQ(receive_some(*server_).status().code(), StatusCode::kDeadlineExceeded);
+  EXPECT_OK(connect());
+  network_.unblock_all();
+  EXPECT_EQ(*receive_some(*server_), 4);
+}
+
+TEST_F(SimulatedNetworkTest, BlockedPortSparesTheSamePortOfOtherHosts) {
+  network_.block_port(client_host_, 80);
+  EXPECT_OK(connect());
+  network_.block_port(server_host_, 80);
+  EXPECT_EQ(connect().status().code(), StatusCode::kUnavailable);
+}
+
 TEST_F(SimulatedNetworkTest, SenderWaitsForFullBuffer) {
   network_.get_options().buffer_size = 4;
   EXPECT_OK(send_text(*client_, "1234"));
