@@ -17,5 +17,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | No change is applied after its command has returned. | `meta.commit_compares_guard` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [stale-owner-request](../disk/bugs/stale-owner-request.md) |
 | Each removal of a node is checked against all earlier ones. | `control.departures_are_serial` | `control`: `ConcurrentRemovalsSeeEachOther` | [independent-check-version-2](../testing/measurements/independent-check-version-2.md) |
 | Only a controller that reaches a majority declares nodes lost. | `control.count_unresponsiveness_with_majority` | `control`: `DeclaresNoNodeLostFromAMinority` | [control-plane](../control/decisions/control-plane.md) |
+| A node with a blocked service is down, and lost after `lost_after`. | `control.blocked_service_is_a_failure` | `sim`: `NodeWithABlockedStorePortIsRepaired` | [blocked-services](../control/decisions/blocked-services.md) |
+| A node that only the controller cannot reach is not lost. | `control.cut_link_loses_no_node` | `sim`: `NodeThatOnlyTheControllerCannotReachIsNotLost` | [blocked-services](../control/decisions/blocked-services.md) |
+| A response to a small probe does not prevent a takeover. | `disk.takeover_checks_services` | `sim`: `TakeoverAfterDroppedLargePacketsNeedsNoController` | [blocked-services](../control/decisions/blocked-services.md) |
 | The cluster version waits for an older node that registers after its check. | `control.version_waits_for_late_node` | `control`: `WaitsForAnOlderNodeThatRegistersAfterItsCheck` | [cluster-version](decisions/cluster-version.md) |
 | A former controller commits no migration. | `control.migration_is_guarded` | `control`: `FormerControllerCommitsNoMigration` | [cluster-version](decisions/cluster-version.md) |

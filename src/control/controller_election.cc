@@ -12,6 +12,13 @@ namespace {
 
 constexpr const char* controller_key = "controller";
 
+// Its peers cannot use one of its services, so it probably cannot direct a repair either.
+bool has_blocked_service(meta::NodeContext context) {
+  const meta::NodeRecord* const node = context.membership.find_node(context.node_id);
+  return node != nullptr && node->state() != meta::NODE_STATE_UP &&
+         context.health.is_slow(context.node_id);
+}
+
 }  // namespace
 
 Task<> ControllerElection::run_for_election() {
@@ -21,7 +28,7 @@ Task<> ControllerElection::run_for_election() {
     holder_id_ = NodeId{holder.ok() ? holder->value.node_id() : 0};
     if (holder_id_ != NodeId{} && holder_id_ != context_.node_id)
       co_await wait_until_unresponsive();
-    if (!holder.ok() || !co_await callbacks_.is_eligible()) {
+    if (!holder.ok() || has_blocked_service(context_) || !co_await callbacks_.is_eligible()) {
       co_await sleep_for(options_.check_interval);
       continue;
     }
@@ -51,7 +58,8 @@ Task<> ControllerElection::wait_until_unresponsive() {
   }
 }
 
-// Returns when the key has been replaced, or when this node cannot read it.
+// Returns when the key has been replaced, when this node cannot read it, or when one of its
+// services is blocked.
 Task<> ControllerElection::serve_as_leader(meta::Revision revision) {
   spdlog::info("event=controller_elected node_id={}", context_.node_id);
   is_controller_ = true;
@@ -61,7 +69,7 @@ Task<> ControllerElection::serve_as_leader(meta::Revision revision) {
   while (true) {
     co_await sleep_for(options_.controller_timeout / 2);
     const Result<meta::KeyValue> entry = co_await context_.meta.get(controller_key);
-    if (!entry.ok() || entry->revision > revision) break;
+    if (!entry.ok() || entry->revision > revision || has_blocked_service(context_)) break;
   }
   spdlog::info("event=controller_resigned node_id={}", context_.node_id);
 }

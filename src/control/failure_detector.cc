@@ -53,6 +53,7 @@ meta::NodeState FailureDetector::decide_state(meta::NodeState recorded_state,
 Task<> FailureDetector::detect_failures() {
   std::map<NodeId, Duration> unresponsive_durations;
   SlowNodeDetector slow_nodes(context_);
+  ServiceMonitor& services = slow_nodes.get_service_monitor();
   const auto exchange_health = [&](NodeId id) -> Task<bool> {
     const auto report = co_await slow_nodes.exchange_with_node(id, options_.ping_timeout);
     if (!report.ok()) co_return false;
@@ -68,6 +69,7 @@ Task<> FailureDetector::detect_failures() {
     co_await sleep_for(options_.ping_interval);
     const Responses responses = co_await poll_all_nodes(std::ref(exchange_health));
     slow_nodes.update_verdict();
+    services.check_next_nodes();
     // A longer round means that this process was paused.
     const Duration round_duration = std::min(context_.runtime.get_monotonic_time() - start_time,
                                              options_.ping_interval + options_.ping_timeout);
@@ -76,11 +78,24 @@ Task<> FailureDetector::detect_failures() {
         is_majority(responses) || !is_rule_enforced("control.count_unresponsiveness_with_majority");
     for (const auto& [id, has_responded] : responses) {
       if (!has_responded && !counts_unresponsiveness) continue;
-      unresponsive_durations[id] =
-          has_responded ? Duration::zero() : unresponsive_durations[id] + round_duration;
+      if (has_responded && services.is_awaiting_first_check(id)) continue;
+      Duration& duration = unresponsive_durations[id];
+      if (services.get_blocked_services().contains(id) &&
+          is_rule_enforced("control.blocked_service_is_a_failure")) {
+        // The check has confirmed the failure already.
+        duration = std::max(duration + round_duration, options_.down_after);
+      } else if (has_responded) {
+        duration = Duration::zero();
+      } else if (duration < options_.lost_after && services.is_reached_by_observers(id) &&
+                 is_rule_enforced("control.cut_link_loses_no_node")) {
+        duration = std::min(duration + round_duration, options_.down_after);
+      } else {
+        duration += round_duration;
+      }
+      if (!has_responded) services.check_suspect(id);
       const meta::NodeRecord* node = context_.membership.find_node(id);
       if (node == nullptr || node->is_removed()) continue;
-      const meta::NodeState state = decide_state(node->state(), unresponsive_durations[id]);
+      const meta::NodeState state = decide_state(node->state(), duration);
       if (state == node->state()) continue;
       const Status status = co_await set_node_state(context_.meta, id, state);
       spdlog::info("event=node_state node_id={} state={} result=\"{}\"", id,

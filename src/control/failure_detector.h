@@ -15,7 +15,8 @@ struct FailureDetectorOptions {
 };
 
 // Exchanges health reports with all nodes, and records them as up, down or lost. A node is also
-// lost once one of its devices has been stalled for lost_after. Invariants: unresponsiveness counts
+// lost once one of its devices has been stalled, or one of its services blocked, for lost_after.
+// One that only this node cannot reach is down, but not lost. Invariants: unresponsiveness counts
 // only while this node runs and reaches a majority of the nodes that are not lost, so neither its
 // own pause nor its own isolation makes another node lost. Thread: the control loop.
 class FailureDetector {

@@ -1,7 +1,10 @@
 #include "control/health_agent.h"
 
+#include <fmt/ranges.h>
+
 #include "control/control_methods.h"
 #include "health/verdict.h"
+#include "meta/cluster/service_check.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -16,8 +19,10 @@ constexpr Duration comparison_period = 300ms;
 }  // namespace
 
 HealthAgent::HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
-                         const std::vector<health::Device>& devices)
-    : context_(context), devices_(context.runtime, devices) {
+                         const std::vector<health::Device>& devices, LoopProbe probe_loop)
+    : context_(context), devices_(context.runtime, devices), probe_loop_(std::move(probe_loop)) {
+  server.register_message_handler<health::ServiceProbeRequest>(
+      meta::probe_services_method, std::bind_front(&HealthAgent::handle_service_probe, this));
   server.register_message_handler<health::ExchangeRequest>(
       exchange_health_method, std::bind_front(&HealthAgent::handle_exchange, this));
   server.register_message_handler<health::CompareRequest>(
@@ -26,7 +31,18 @@ HealthAgent::HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
 
 std::vector<std::string> HealthAgent::list_faults() const {
   std::vector<std::string> faults;
-  if (context_.health.is_slow(context_.node_id)) {
+  const meta::NodeRecord* const node = context_.membership.find_node(context_.node_id);
+  if (context_.health.is_slow(context_.node_id) && !blocked_services_.empty() && node != nullptr) {
+    std::vector<std::string> ports;
+    for (const health::Service service : blocked_services_) {
+      ports.push_back(fmt::format("{} ({})", meta::get_service_address(*node, service),
+                                  health::get_service_name(service)));
+    }
+    faults.push_back(
+        fmt::format("other nodes cannot exchange data with {}: a firewall blocks the port, or the "
+                    "network drops large packets",
+                    fmt::join(ports, ", ")));
+  } else if (context_.health.is_slow(context_.node_id)) {
     faults.emplace_back("its process or network is slow, as measured by other nodes");
   }
   for (const health::DeviceReport& device : devices_.get_reports()) {
@@ -74,6 +90,10 @@ bool HealthAgent::can_restart_node() const {
 Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(
     health::ExchangeRequest request) {
   context_.health.set_verdict(health::parse_verdict(request));
+  blocked_services_.clear();
+  for (const health::BlockedService& entry : request.blocked_services()) {
+    if (NodeId{entry.node_id()} == context_.node_id) blocked_services_.insert(entry.service());
+  }
   slow_directories_.clear();
   for (const health::SlowDevice& device : request.slow_devices()) {
     if (NodeId{device.node_id()} != context_.node_id) continue;
@@ -103,6 +123,35 @@ Task<Result<health::CompareResponse>> HealthAgent::handle_comparison(
     return reference.ok() && health::is_latency_outlier(*round_trips.front(), *reference);
   }));
   co_return response;
+}
+
+Task<Result<health::ServiceProbeResponse>> HealthAgent::handle_service_probe(
+    health::ServiceProbeRequest request) {
+  if (NodeId{request.node_id()} != context_.node_id)
+    co_return co_await meta::probe_services(context_, std::move(request));
+  std::vector<Task<bool>> probes;
+  probes.reserve(health::all_services.size());
+  for (const health::Service service : health::all_services)
+    probes.push_back(is_loop_responsive(service, Duration(request.timeout_ns())));
+  const std::vector<bool> results = co_await wait_for_all(std::move(probes));
+  health::ServiceProbeResponse response;
+  for (size_t index = 0; index < results.size(); ++index) {
+    if (results[index]) response.add_working_services(health::all_services[index]);
+  }
+  co_return response;
+}
+
+// Each interval includes the sleep, so a pause of the whole process counts too.
+Task<bool> HealthAgent::is_loop_responsive(health::Service service, Duration period) {
+  const Duration max_interval = period / 4;
+  const MonotonicTime end_time = context_.runtime.get_monotonic_time() + period;
+  for (MonotonicTime time = end_time - period; time < end_time;) {
+    co_await sleep_for(ping_interval);
+    const Status status = co_await run_with_timeout(max_interval, probe_loop_(service));
+    const MonotonicTime previous_time = std::exchange(time, context_.runtime.get_monotonic_time());
+    if (!status.ok() || time - previous_time > max_interval) co_return false;
+  }
+  co_return true;
 }
 
 // One loop can be busy with its own work, but a slow process or network delays all.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "health/device_monitor.h"
+#include "health/service_verdict.h"
 #include "meta/cluster/node_context.h"
 #include "rpc/rpc_server.h"
 
@@ -11,8 +12,11 @@ namespace varve::control {
 // Thread: the control loop. Destroy the RpcServer first.
 class HealthAgent {
  public:
+  // Completes once the service's event loop has run a task. It fails unless the service listens.
+  using LoopProbe = std::function<Task<Status>(health::Service)>;
+
   HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
-              const std::vector<health::Device>& devices);
+              const std::vector<health::Device>& devices, LoopProbe probe_loop);
 
   // Describes what is slow, stalled or failed on this node.
   std::vector<std::string> list_faults() const;
@@ -25,12 +29,17 @@ class HealthAgent {
  private:
   Task<Result<health::ExchangeResponse>> handle_exchange(health::ExchangeRequest request);
   Task<Result<health::CompareResponse>> handle_comparison(health::CompareRequest request);
+  Task<Result<health::ServiceProbeResponse>> handle_service_probe(
+      health::ServiceProbeRequest request);
+  Task<bool> is_loop_responsive(health::Service service, Duration period);
   // Returns the mean round trip of the pings that start within period.
   Task<Result<Duration>> measure_round_trip(NodeId node_id, Duration period);
   Task<bool> ping_any_loop(NodeId node_id);
 
   meta::NodeContext context_;
   health::DeviceMonitor devices_;
+  LoopProbe probe_loop_;
+  health::ServiceSet blocked_services_;  // Of this node, in the last verdict.
   // The median latency of the cluster's devices, by each directory of this node that is slow.
   std::map<std::string, Duration> slow_directories_;
 };

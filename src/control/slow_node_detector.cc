@@ -9,7 +9,6 @@
 namespace varve::control {
 namespace {
 
-constexpr size_t observer_count = 3;
 constexpr size_t max_suspect_count = 4;
 // The reports of one round arrive within this time.
 constexpr Duration dispatch_delay = 30ms;
@@ -49,6 +48,19 @@ Task<Result<health::ExchangeResponse>> SlowNodeDetector::exchange_with_node(Node
   co_return report;
 }
 
+// A node with a blocked service is avoided and evacuated like a slow one.
+void SlowNodeDetector::update_verdict() {
+  verdict_ = health::compute_verdict(reports_, slow_nodes_);
+  for (const auto& [node_id, services] : services_.get_blocked_services()) {
+    if (!slow_nodes_.contains(node_id)) verdict_.add_slow_node_ids(get_value(node_id));
+    for (const health::Service service : services) {
+      health::BlockedService& entry = *verdict_.add_blocked_services();
+      entry.set_node_id(get_value(node_id));
+      entry.set_service(service);
+    }
+  }
+}
+
 Task<> SlowNodeDetector::dispatch_suspicions() {
   while (true) {
     while (suspicion_counts_.empty()) co_await has_suspicion_.wait();
@@ -58,6 +70,7 @@ Task<> SlowNodeDetector::dispatch_suspicions() {
       const meta::NodeRecord* node = context_.membership.find_node(node_id);
       if (node != nullptr && node->state() == meta::NODE_STATE_UP) suspects.emplace(count, node_id);
     }
+    for (const auto& [count, node_id] : suspects) services_.check_suspect(node_id);
     for (const auto& [count, node_id] : suspects) {
       if (monitored_nodes_.size() >= slow_nodes_.size() + max_suspect_count) break;
       if (!monitored_nodes_.contains(node_id)) tasks_.spawn(monitor_node(node_id));
@@ -106,15 +119,12 @@ Task<bool> SlowNodeDetector::measure_node(NodeId node_id) {
   }) >= 2;
 }
 
-// They follow the node in the order of ids, so that each node connects to few others.
 std::vector<NodeId> SlowNodeDetector::select_observers(NodeId node_id) const {
-  std::vector<NodeId> observer_ids;
+  std::vector<NodeId> candidate_ids;
   for (const auto& [id, report] : reports_) {
-    if (id != node_id && !slow_nodes_.contains(id)) observer_ids.push_back(id);
+    if (!slow_nodes_.contains(id)) candidate_ids.push_back(id);
   }
-  std::ranges::rotate(observer_ids, std::ranges::upper_bound(observer_ids, node_id));
-  observer_ids.resize(std::min(observer_ids.size(), observer_count));
-  return observer_ids;
+  return health::select_observers(std::move(candidate_ids), node_id);
 }
 
 Task<> SlowNodeDetector::send_verdict(NodeId node_id) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "control/service_monitor.h"
 #include "health/verdict.h"
 #include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
@@ -18,7 +19,8 @@ class SlowNodeDetector {
   // Sends the verdict to a node and records its report, which is empty for an older release.
   Task<Result<health::ExchangeResponse>> exchange_with_node(NodeId node_id, Duration timeout);
   // Derives the verdict from the latest reports.
-  void update_verdict() { verdict_ = health::compute_verdict(reports_, slow_nodes_); }
+  void update_verdict();
+  ServiceMonitor& get_service_monitor() { return services_; }
 
  private:
   Task<> dispatch_suspicions();
@@ -37,6 +39,7 @@ class SlowNodeDetector {
   std::map<NodeId, size_t> suspicion_counts_;  // Since the last dispatch.
   std::set<NodeId> monitored_nodes_;
   Condition has_suspicion_;
+  ServiceMonitor services_{context_, [this] { publish_verdict(); }};
   TaskGroup tasks_;
 };
 

@@ -22,6 +22,11 @@ constexpr std::string_view clock_phase = "waiting for the clocks";
 // This many loops fetch blocks as fast as one sends them to its clients.
 constexpr size_t max_sibling_count = 4;
 
+Task<Status> probe_started_loop(NodeLoop& loop, bool is_started) {
+  if (!is_started) co_return absl::UnavailableError("the node is starting");
+  co_return co_await loop.call([]() -> Task<Status> { co_return Status(); });
+}
+
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider,
                                std::shared_ptr<exports::GrantChecker> grants) {
   return {.runtime = context.runtime,
@@ -125,8 +130,15 @@ Task<Status> Node::start_control_loop() {
   clock_.emplace(get_id(), control_loop_.get_runtime(), control_loop_.get_meta(),
                  control_loop_.get_rpc_client(), control_loop_.get_membership(), server,
                  options_.clock);
+  const auto probe_loop = [this](health::Service service) {
+    NodeLoop* loop = &control_loop_;
+    if (service == health::SERVICE_LOG && log_loop_) loop = &*log_loop_;
+    if (service == health::SERVICE_STORE && store_loop_) loop = &*store_loop_;
+    if (service == health::SERVICE_SERVER && !server_loops_.empty()) loop = &server_loops_.front();
+    return probe_started_loop(*loop, is_ready_);
+  };
   health_agent_.emplace(control_loop_.create_context(get_id(), *clock_, health_), server,
-                        options_.devices);
+                        options_.devices, probe_loop);
   // A server that is still starting confirms revocations too.
   if (!server_loops_.empty())
     revocation_receiver_.emplace(control_loop_.get_meta(), server, grant_cache_);
@@ -159,6 +171,7 @@ Task<Status> Node::start_control_loop() {
 Task<Status> Node::listen_and_join_etcd() {
   rpc::RpcServer& server = control_loop_.get_rpc_server();
   std::vector<std::string> directories;
+  directories.reserve(options_.devices.size());
   for (const health::Device& device : options_.devices) directories.push_back(device.directory);
   rollback_check_.emplace(
       get_id(),

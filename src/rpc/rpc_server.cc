@@ -19,7 +19,15 @@ constexpr Duration body_progress_timeout = 10s;
 // Any hypervisor has the role client, and needs only a ping or a refusal from an RPC port.
 constexpr size_t max_client_input_size = 16 * kibibyte;
 
-Task<Result<BufferChain>> handle_ping(RpcRequest /*request*/) { co_return BufferChain(); }
+// The echo lets a peer test large packets in both directions.
+Task<Result<BufferChain>> handle_ping(RpcRequest request) {
+  constexpr size_t max_echo_size = 16 * kibibyte;
+  BufferChain echo;
+  if (!request.body.empty() && request.body.size() <= max_echo_size)
+    echo.push_back(Buffer::copy_from(request.body));
+  co_return echo;
+}
+
 Task<Result<BufferChain>> refuse_request(Status status) { co_return status; }
 
 void count_rejected_connection(const std::string& reason) {

@@ -15,6 +15,8 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"isolate_node", &FaultInjector::isolate_node},
       {"isolate_from_peers", &FaultInjector::isolate_from_peers},
       {"block_one_way", &FaultInjector::block_one_way},
+      {"drop_large_packets", &FaultInjector::drop_large_packets},
+      {"block_port", &FaultInjector::block_port},
       {"reset_connections", &FaultInjector::reset_connections},
       {"slow_down_disk", &FaultInjector::slow_down_disk},
       {"slow_down_network", &FaultInjector::slow_down_network},
@@ -208,6 +210,22 @@ Task<> FaultInjector::block_one_way(simulator::Host& host) {
        &cluster_.get_driver().get_host()});
   return block_links({random_.draw_bool(0.5) ? simulator::LinkFilter{&host, peer}
                                              : simulator::LinkFilter{peer, &host}});
+}
+
+// This fault and block_port last long enough for the node's peers to detect them.
+Task<> FaultInjector::drop_large_packets(simulator::Host& host) {
+  const simulator::SimulatedNetwork::BlockId id = cluster_.get_network().drop_large_packets(host);
+  co_await sleep_for(2s);
+  co_await wait_for_fault_duration();
+  cluster_.get_network().unblock(id);
+}
+
+Task<> FaultInjector::block_port(simulator::Host& host) {
+  const simulator::SimulatedNetwork::BlockId id =
+      cluster_.get_network().block_port(host, random_.draw_one_of({7000, 7001, 7002, 7003, 10809}));
+  co_await sleep_for(2s);
+  co_await wait_for_fault_duration();
+  cluster_.get_network().unblock(id);
 }
 
 // It lasts long enough for the node to be found slow, and to hand over its disks.

@@ -47,6 +47,8 @@ class FaultInjector {
   Task<> isolate_node(simulator::Host& host);
   Task<> isolate_from_peers(simulator::Host& host);
   Task<> block_one_way(simulator::Host& host);
+  Task<> drop_large_packets(simulator::Host& host);
+  Task<> block_port(simulator::Host& host);
   Task<> slow_down_network(simulator::Host& host);
   Task<> reset_connections(simulator::Host& host);
   Task<> slow_down_disk(simulator::Host& host);

@@ -2,11 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
-#include "health/peer_health.h"
+#include "base/safety_rule.h"
+#include "disk/ownership/owner_decision.h"
 #include "log/writer_activity.h"
+#include "meta/cluster/service_check.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {
+namespace {
+
+bool is_alive(std::optional<OwnerState> state) {
+  return state == OwnerState::alive || state == OwnerState::alive_with_idle_disk;
+}
+
+}  // namespace
 
 Task<OwnerState> OwnerChecker::check_owner(StreamId stream_id, log::StreamRecord stream,
                                            DiskId disk_id) {
@@ -59,65 +68,71 @@ Task<OwnerState> OwnerChecker::run_check(StreamId stream_id, log::StreamRecord s
   // A writer lengthens its lease where the log is slow. It sends heartbeats accordingly.
   // An overload is then already part of the lease, so its factor applies to base_timeout.
   const Duration base_timeout = std::max(min_timeout, context_.options.stream.lease_period);
-  min_timeout = std::max(min_timeout, Duration(stream.lease_period_ns()));
-  const Duration max_timeout = health::PeerHealth::max_timeout_factor * min_timeout;
-  const Duration step = min_timeout / 4;
+  OwnerObservations observed{.min_timeout =
+                                 std::max(min_timeout, Duration(stream.lease_period_ns()))};
+  const Duration step = observed.get_step();
   // The probe gets at least one step, however long the caller has waited.
   const MonotonicTime start_time =
-      context_.get_deadline(-std::min(unresponsive_duration, min_timeout - step));
+      context_.get_deadline(-std::min(unresponsive_duration, observed.min_timeout - step));
 
   std::optional<Result<ProbeResponse>> probe;
-  Condition is_probe_finished;
+  std::optional<health::ServiceVerdict> services;
+  Condition has_result;
   TaskGroup probes;
-  bool is_refusing = false;
-  // Since then the log's members have responded. Until then, this node may have been cut off.
-  MonotonicTime contact_time = start_time;
-  for (MonotonicTime check_time = context_.get_deadline(step);;) {
+  TaskGroup service_checks;
+  // A probe is small and uses one port, so its response does not prove that the owner can work.
+  if (node_id != context_.node_id && (!asks_other_servers || context_.health.is_slow(node_id)) &&
+      is_rule_enforced("disk.takeover_checks_services")) {
+    service_checks.spawn(
+        store_result(meta::check_services(context_, node_id), services, has_result));
+  }
+  const auto has_response = [&] { return probe && probe->ok(); };
+  std::optional<OwnerState> state;
+  for (MonotonicTime check_time = context_.get_deadline(step); !state;) {
     if (probes.empty()) {
-      probes.spawn(store_result(probe_stream(context_, stream_id, stream, disk_id, max_timeout),
-                                probe, is_probe_finished));
+      probes.spawn(store_result(
+          probe_stream(context_, stream_id, stream, disk_id, observed.get_max_timeout()), probe,
+          has_result));
     }
-    while (!(probe && probe->ok()) && co_await is_probe_finished.wait_until(check_time)) {
+    while (!has_response() && co_await has_result.wait_until(check_time)) {
     }
-    const Duration timeout =
-        std::max(min_timeout, context_.health.get_takeover_timeout(node_id, base_timeout));
+    observed.takeover_timeout = context_.health.get_takeover_timeout(node_id, base_timeout);
     const MonotonicTime query_deadline = context_.get_deadline(2 * step);
     // The early queries open the connections that a recovery needs.
-    const bool is_active = (probe && probe->ok()) ||
-                           co_await log::is_writer_active(context_, stream_id, stream, 2 * step);
-    if (probe && probe->ok()) {
-      const ProbeResponse& response = **probe;
-      if (!response.is_stream_alive()) co_return OwnerState::stream_ended;
-      // A writer that lacks a quorum first tries to roll to other members.
-      if (Duration(response.stall_ns()) >= std::max(timeout, max_timeout / 2)) break;
-      co_return response.is_disk_idle() ? OwnerState::alive_with_idle_disk : OwnerState::alive;
+    observed.is_writer_active =
+        has_response() || co_await log::is_writer_active(context_, stream_id, stream, 2 * step);
+    if (has_response()) {
+      observed.response = **probe;
+      if (is_alive(decide_owner_state(observed))) co_await service_checks.wait_until_empty();
     }
-    // An overloaded owner responds late, but does not refuse connections.
-    is_refusing = probe && absl::IsUnavailable(probe->status());
+    observed.is_refusing = probe && absl::IsUnavailable(probe->status());
     probe.reset();
     const MonotonicTime now = context_.runtime.get_monotonic_time();
-    // The controller, which reaches a majority, has had no response for seconds either.
     const meta::NodeRecord* node = context_.membership.find_node(node_id);
-    const bool is_down = node != nullptr && node->state() != meta::NODE_STATE_UP;
-    const MonotonicTime deadline = start_time + (is_refusing ? 2 * step
-                                                 : is_down   ? min_timeout
-                                                             : timeout);
-    if (asks_other_servers && is_active && now >= deadline &&
-        co_await is_reachable_indirectly(stream_id, stream, min_timeout)) {
-      co_return OwnerState::alive;
+    observed.is_down = node != nullptr && node->state() != meta::NODE_STATE_UP;
+    observed.has_blocked_service = services && !services->blocked_services.empty();
+    observed.elapsed_time = now - start_time;
+    observed.has_query_timed_out = now >= query_deadline;
+    if (observed.has_query_timed_out) observed.contact_delay = observed.elapsed_time;
+    const MonotonicTime deadline = start_time + compute_response_timeout(observed);
+    if (asks_other_servers && !observed.response && observed.is_writer_active && now >= deadline) {
+      observed.is_reachable_indirectly =
+          co_await is_reachable_indirectly(stream_id, stream, observed.min_timeout);
+      // The response arrived during the indirect probes.
+      if (!observed.is_reachable_indirectly && has_response()) continue;
     }
-    if (probe && probe->ok()) continue;  // The response arrived during the indirect probes.
-    const bool has_query_timed_out = now >= query_deadline;
-    if (has_query_timed_out) contact_time = now;
-    const MonotonicTime active_deadline =
-        (has_query_timed_out ? start_time : contact_time) + max_timeout;
-    if (now >= (is_active ? active_deadline : deadline)) break;
+    state = decide_owner_state(observed);
     check_time = now < deadline ? std::min(now + step, deadline) : now + step;
   }
-  spdlog::info("event=owner_failed node_id={} stream_id={} waited_ms={} is_refusing={} stall_ms={}",
-               node_id, stream_id, (context_.runtime.get_monotonic_time() - start_time) / 1ms,
-               is_refusing, probe && probe->ok() ? Duration((*probe)->stall_ns()) / 1ms : 0);
-  co_return is_refusing ? OwnerState::unreachable : OwnerState::unresponsive;
+  if (state == OwnerState::unreachable || state == OwnerState::unresponsive) {
+    spdlog::info(
+        "event=owner_failed node_id={} stream_id={} waited_ms={} is_refusing={} stall_ms={} "
+        "has_blocked_service={}",
+        node_id, stream_id, observed.elapsed_time / 1ms, observed.is_refusing,
+        observed.response ? Duration(observed.response->stall_ns()) / 1ms : 0,
+        observed.has_blocked_service);
+  }
+  co_return *state;
 }
 
 }  // namespace varve::disk
