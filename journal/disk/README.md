@@ -14,6 +14,7 @@ Generated by `scripts/index-journal`.
 | [Order the writes of a VM's disks with floors, and select states with cuts](decisions/floors-and-cuts.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
 | [Moving the disk that causes the load](decisions/moving-the-dominant-disk.md) | 2027-01-08 | current |
+| [Pacing writes by the free backlog space](decisions/pacing-writes.md) | 2027-01-10 | current |
 | [Partial writes](decisions/partial-writes.md) | 2027-01-08 | current |
 | [The read path](decisions/read-path.md) | 2027-01-08 | current |
 | [A snapshot is a record beside its disk, with a head of one state](decisions/snapshots.md) | 2027-01-10 | current |

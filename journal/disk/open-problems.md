@@ -17,6 +17,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - After an owner's failure on one machine, the load had not caught up at the end of [three of six runs](../bench/measurements/figures-of-aa17c5d.md), with latencies
   of up to 0.96 s; that happened once in six with af1c1a6. The cause is unknown.
 - After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
+- A takeover gives all disks of one gateway to one successor, [however large their backlog](decisions/pacing-writes.md). Only the balancer spreads them afterwards, which no test covers.
 - A disk with unfolded large writes is folded before it moves. Clients without a gateway stay on a slow node.
 - A node that was slow or restarted gets disks back only when another has 1.4 times the mean load, and a slow one is the last choice for 5 minutes.
 - The controller's election and the etcd client do not use `PeerHealth`.

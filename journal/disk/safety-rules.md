@@ -21,6 +21,10 @@ The linked entry says what happens without the rule. A row without a rule contin
 | Snapshots are roots. | `disk.snapshots_are_roots` | `disk`: `SnapshotOutlivesTheRetention` | [snapshots](decisions/snapshots.md) |
 | A snapshot is published under the epoch in which its head was built. | `disk.snapshot_requires_gc_epoch` | `disk`: `SnapshotIsBuiltAgainAfterACycle` | [snapshots](decisions/snapshots.md) |
 | A deleted snapshot stays for its disk's retention. | `disk.deleted_snapshot_is_retained` | `disk`: `DeletedSnapshotStaysForTheRetentionEvenIfThatIsShortened` | [snapshots](decisions/snapshots.md) |
+| Busy disks leave a part of the reserve to quiet ones. | `disk.reserve_is_shared` | `disk`: `QuietDiskPassesBusyOnesWhileNothingIsFolded` | [pacing-writes](decisions/pacing-writes.md) |
+| Writes slow down before the bound on unfolded data. | `disk.writes_are_paced` | `disk`: `BusyDisksContinueThroughAPauseOfTheFold` | [pacing-writes](decisions/pacing-writes.md) |
+| Recovered entries do not stop a successor's writes. | `disk.takeover_leaves_backlog_space` | `disk`: `TakeoverAtTheBoundStallsNoDiskAndKeepsTheBound` | [pacing-writes](decisions/pacing-writes.md) |
+| A fold takes the stream's own entries beside recovered ones. | `disk.fold_shares_with_recovered_entries` | `disk`: `WritesKeepAShareOfTheFoldAfterATakeover` | [pacing-writes](decisions/pacing-writes.md) |
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](decisions/disk-server.md) |
 | A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](decisions/disk-server.md) |
 | A read needs the lease. | `disk.read_needs_lease` | `disk`: `IsolatedOwnerServesNoStaleRead` | [disk-server](decisions/disk-server.md) |

@@ -5,7 +5,7 @@
 namespace varve::disk {
 
 // Can delay the result of a put whose objects are stored, like a put over a slow link that waits
-// for its last message.
+// for its last message, and limit the rate of its block puts.
 class DelayedStoreClient : public store::StoreClient {
  public:
   using StoreClient::StoreClient;
@@ -14,9 +14,18 @@ class DelayedStoreClient : public store::StoreClient {
     delays_[object_class] = delay;
   }
 
+  void limit_block_rate(uint64_t bytes_per_second) {
+    block_duration_ = Duration(1s) * block_size / bytes_per_second;
+  }
+
   Task<Status> put(std::vector<store::EncodedObject> objects, store::ObjectClass object_class,
                    GcEpoch gc_epoch, Priority priority) override {
     const Duration delay = std::exchange(delays_[object_class], {});
+    if (object_class == store::ObjectClass::block && block_duration_ > Duration{}) {
+      const MonotonicTime now = Runtime::get_current().get_monotonic_time();
+      link_free_time_ = std::max(link_free_time_, now) + block_duration_ * objects.size();
+      co_await sleep_for(link_free_time_ - now);
+    }
     const Status status =
         co_await StoreClient::put(std::move(objects), object_class, gc_epoch, priority);
     if (delay > Duration{}) co_await sleep_for(delay);
@@ -25,6 +34,8 @@ class DelayedStoreClient : public store::StoreClient {
 
  private:
   std::map<store::ObjectClass, Duration> delays_;
+  Duration block_duration_{};
+  MonotonicTime link_free_time_;
 };
 
 }  // namespace varve::disk

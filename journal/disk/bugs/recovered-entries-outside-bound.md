@@ -16,3 +16,4 @@ has fetched, unless another read or the fold is using them. Only the headers, wi
 **Tests.** `RecoveredPayloadsTest`, whose `CountAgainstTheBoundOnUnfoldedBytes` failed before.
 
 **Cost.** After a takeover or a move of much unfolded data, the thread's busy writers wait for its fold. Above the bound, each read fetches the whole payloads that it touches again. Not measured.
+The wait later proved to last up to a minute, and [pacing](../decisions/pacing-writes.md) has replaced it.

@@ -34,7 +34,7 @@ release them in one burst per fold. Instead each slice that the running fold has
 once, and a fold takes at most a quarter of the bound. Waiting writes are ordered by start-time fair
 queueing on bytes; first-in, first-out would give a disk that sends 1 MiB requests 256 times the
 bandwidth of one that sends 4 KiB. A partial block counts as a whole one, since that is what the fold
-allocates for it.
+allocates for it. That still stalled writers whenever a fold paused, so they are now [paced](pacing-writes.md).
 
 ## Two traps found while writing it
 

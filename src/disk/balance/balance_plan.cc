@@ -44,6 +44,7 @@ struct NodeLoad {
   double cost = 0;
   double utilization = 0;
   bool is_congested = false;
+  bool has_backlog = false;
   bool was_recently_slow = false;
   std::multimap<double, DiskLoad, std::greater<>> movable_disks;
   std::set<uint64_t> gateway_ids;
@@ -58,6 +59,7 @@ std::vector<NodeLoad> sum_node_loads(const std::map<NodeId, LoadResponse>& loads
       node.cost += thread.total_cost();
       node.utilization += thread.utilization();
       node.is_congested |= thread.is_congested();
+      node.has_backlog |= has_backlog(thread);
       node.was_recently_slow |= thread.was_recently_slow();
       for (const DiskLoad& disk : thread.movable_disks())
         node.movable_disks.emplace(disk.cost(), disk);
@@ -83,7 +85,7 @@ std::vector<Destination> list_destinations(const std::map<NodeId, LoadResponse>&
   std::vector<Destination> destinations;
   for (const auto& [node_id, load] : loads) {
     const auto thread = std::ranges::find_if_not(load.threads(), is_busy);
-    if (thread == load.threads().end()) continue;
+    if (thread == load.threads().end() || has_backlog(*thread)) continue;
     destinations.push_back({node_id, thread->utilization(),
                             thread != load.threads().begin() || thread->was_recently_slow()});
   }
@@ -146,7 +148,7 @@ std::vector<DiskMove> plan_node_moves(const std::map<NodeId, LoadResponse>& load
   // A slow machine has a low cost once it has shed disks, but its threads are still busy.
   // After an evacuation, only its past distinguishes it from a fast, idle one.
   const auto rank_destination = [&](const NodeLoad& node) {
-    return std::tuple(node.is_congested, node.was_recently_slow,
+    return std::tuple(node.has_backlog, node.was_recently_slow,
                       std::max(node.cost * mean_utilization, node.utilization * mean_cost),
                       node.cost);
   };
@@ -161,12 +163,12 @@ std::vector<DiskMove> plan_node_moves(const std::map<NodeId, LoadResponse>& load
       }
       // The requests of one gateway share messages only if they go to the same node.
       NodeLoad& destination = *std::ranges::min_element(nodes, {}, [&](const NodeLoad& node) {
-        const bool is_preferred = !node.is_congested && !node.was_recently_slow &&
+        const bool is_preferred = !node.has_backlog && !node.was_recently_slow &&
                                   node.cost + cost <= mean_cost &&
                                   node.gateway_ids.contains(disk.gateway_id());
         return std::pair(!is_preferred, rank_destination(node));
       });
-      if (destination.is_congested || &destination == &source ||
+      if (destination.has_backlog || &destination == &source ||
           destination.cost + cost >
               std::max(source.get_weighted_cost(cost),
                        source.is_congested ? max_destination_cost * mean_cost : 0)) {

@@ -22,7 +22,7 @@ std::optional<double> compute_destination_cost(const LoadResponse& node, bool is
   for (const ThreadLoad& thread : node.threads()) {
     node_cost += thread.total_cost();
     const bool is_busy = thread.utilization() > high_utilization;
-    if (!is_source_node && (is_busy || thread.is_congested())) return std::nullopt;
+    if (!is_source_node && (is_busy || has_backlog(thread))) return std::nullopt;
     if (!is_busy) max_thread_cost = std::max(max_thread_cost.value_or(0), thread.total_cost());
   }
   return is_source_node || !max_thread_cost ? max_thread_cost : node_cost;

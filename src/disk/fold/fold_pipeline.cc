@@ -175,37 +175,53 @@ Task<> FoldPipeline::run_folds() {
     last_error_ = status;
     last_fold_time_ = runtime.get_monotonic_time();
     has_client_request_ &= has_unserved_request();
-    stream_.admission.recount_recovered_entries(stream_.disks);
-    stream_.admission.reset_fold_progress();
+    stream_.admission.end_fold(stream_.disks, status.ok());
     fold_finished_.notify_all();
     if (!status.ok()) co_await sleep_for(retry_delay);
   }
   fold_finished_.notify_all();
 }
 
-// A disk's recovered or skipped entries precede those in the backlog, so that waits until they fit.
+// A disk's recovered or skipped entries precede its entries in the backlog, so a batch waits until
+// those of all its disks fit. The batches before it get half of the fold, since only they free
+// memory.
 FoldCut FoldPipeline::select_cut() const {
-  const uint64_t max_bytes = stream_.admission.get_max_fold_bytes();
-  FoldCut recovered_cut{.last_batch = stream_.backlog.get_folded_batch()};
+  const auto get_last_early_sequence = [](const OwnedDisk& disk) {
+    return std::max(disk.recovered.get_last_sequence(), disk.fold_failure.skipped_sequence);
+  };
+  std::set<DiskId> blocked_disk_ids;
   for (const auto& [disk_id, disk] : stream_.disks) {
-    if (disk->is_closed() || disk->fold_failure.is_skipped) continue;
-    SequenceNumber sequence = disk->unfolded.get_folded_sequence();
-    while (sequence <
-           std::max(disk->recovered.get_last_sequence(), disk->fold_failure.skipped_sequence)) {
-      if (recovered_cut.recovered_bytes >= max_bytes) {
-        recovered_cut.omits_recovered_entries = true;
-        return recovered_cut;
-      }
-      sequence = get_next(sequence);
-      recovered_cut.disks[disk_id] = {disk.get(), sequence};
-      recovered_cut.recovered_bytes +=
-          Backlog::compute_entry_bytes(disk->unfolded.get_entry(sequence).header);
+    if (!disk->is_closed() && !disk->fold_failure.is_skipped &&
+        disk->unfolded.get_folded_sequence() < get_last_early_sequence(*disk)) {
+      blocked_disk_ids.insert(disk_id);
     }
   }
-  FoldCut cut =
-      stream_.backlog.select_cut(subtract_saturating(max_bytes, recovered_cut.recovered_bytes));
+  const uint64_t max_bytes = stream_.admission.get_max_fold_bytes();
+  if (blocked_disk_ids.empty()) return stream_.backlog.select_cut(max_bytes, {});
+
+  const uint64_t batch_share =
+      is_rule_enforced("disk.fold_shares_with_recovered_entries") ? max_bytes / 2 : 0;
+  const uint64_t max_recovered_bytes =
+      max_bytes -
+      std::min(batch_share, stream_.backlog.select_cut(batch_share, blocked_disk_ids).bytes);
+  FoldCut recovered_cut;
+  while (!blocked_disk_ids.empty() && recovered_cut.recovered_bytes < max_recovered_bytes) {
+    OwnedDisk& disk = *stream_.disks.at(*blocked_disk_ids.begin());
+    SequenceNumber sequence = disk.unfolded.get_folded_sequence();
+    while (sequence < get_last_early_sequence(disk) &&
+           recovered_cut.recovered_bytes < max_recovered_bytes) {
+      sequence = get_next(sequence);
+      recovered_cut.recovered_bytes +=
+          Backlog::compute_entry_bytes(disk.unfolded.get_entry(sequence).header);
+    }
+    recovered_cut.disks[disk.get_id()] = {&disk, sequence};
+    if (sequence == get_last_early_sequence(disk)) blocked_disk_ids.erase(disk.get_id());
+  }
+  FoldCut cut = stream_.backlog.select_cut(
+      subtract_saturating(max_bytes, recovered_cut.recovered_bytes), blocked_disk_ids);
   cut.disks.merge(recovered_cut.disks);
   cut.recovered_bytes = recovered_cut.recovered_bytes;
+  cut.omits_recovered_entries = !blocked_disk_ids.empty();
   return cut;
 }
 
@@ -265,6 +281,7 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
     merger_.observe_gc_epoch(gc_epoch);
     const FoldCut cut = select_scope_cut();
     VARVE_CO_RETURN_IF_ERROR(check_skipped_entries(cut));
+    stream_.admission.begin_fold(cut);
     // Acquiring a disk with recovered entries is a request, so the next fold follows at once.
     if (cut.omits_recovered_entries) request_count = served_request_count_;
     std::vector<DiskFold> folds = select_disks(cut, scope);
@@ -305,15 +322,12 @@ void FoldPipeline::select_threshold(uint64_t folded_bytes) {
                                                                  (max_bytes - min_bytes + 1);
 }
 
-bool FoldPipeline::is_lagging() const {
-  return stream_.backlog.get_total_bytes() > stream_.admission.get_max_fold_bytes();
-}
-
 // Beside quiet disks, a fold that lags keeps to its share of the devices, and admission slows the
 // disks that cause the lag.
 Priority FoldPipeline::get_priority() const {
-  const bool is_awaited = has_client_request_ || stream_.writer->is_fold_high_priority() ||
-                          (is_lagging() && !stream_.admission.has_guaranteed_traffic());
+  const bool is_awaited =
+      has_client_request_ || stream_.writer->is_fold_high_priority() ||
+      (stream_.admission.is_lagging() && !stream_.admission.has_guaranteed_traffic());
   return is_awaited ? Priority::client : Priority::fold;
 }
 
@@ -321,7 +335,8 @@ BlockUploader::Options FoldPipeline::get_uploader_options() {
   return {.get_priority = [this] { return get_priority(); },
           .is_pipelined =
               [this] {
-                return is_lagging() || has_unserved_request() || get_priority() == Priority::client;
+                return stream_.admission.is_lagging() || has_unserved_request() ||
+                       get_priority() == Priority::client;
               },
           .report_progress =
               [this](uint64_t bytes) {

@@ -59,7 +59,6 @@ class FoldPipeline {
   // Returns status, the result of reading the objects that disk needs, or an error that names disk.
   Status check_read_result(OwnedDisk& disk, const Status& status) const;
   void select_threshold(uint64_t folded_bytes);
-  bool is_lagging() const;
   Priority get_priority() const;
   BlockUploader::Options get_uploader_options();
 

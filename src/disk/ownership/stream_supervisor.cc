@@ -83,6 +83,7 @@ ThreadLoad StreamSupervisor::get_load() const {
   load.set_is_congested(congested_fraction_ > min_congested_fraction);
   load.set_was_recently_slow(context_.runtime.get_monotonic_time() < recently_slow_until_);
   if (stream_ == nullptr) return load;
+  load.set_is_lagging(stream_->get_state().admission.is_lagging());
   std::vector<std::pair<double, DiskId>> movable_disks;
   std::set<uint64_t> gateway_ids;
   for (const auto& [disk_id, disk] : stream_->get_state().disks) {

@@ -1,6 +1,9 @@
 #include "disk/state/admission_controller.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/numeric/int128.h>
+
+#include "base/safety_rule.h"
 
 namespace varve::disk {
 
@@ -12,12 +15,33 @@ constexpr uint64_t guaranteed_cost_per_second = 8 * mebibyte;
 constexpr Duration guaranteed_burst = 50ms;
 // This fraction of the bound on unfolded bytes is reserved for disks within their guarantee.
 constexpr uint64_t reserve_divisor = 16;
+constexpr Duration pacing_period = 8s;
+// A large write waits no longer than this for its turn while backlog space is free.
+constexpr Duration max_pacing_interval = 250ms;
+// Paced writes catch up by this much, so that a late timer costs no throughput.
+constexpr Duration pacing_burst = 10ms;
+constexpr Duration min_pacing_sleep = 1ms;
 constexpr Duration space_poll_interval = 100ms;
 // A backlog may always reach this size, so that trims proceed.
 constexpr uint64_t min_unfolded_bytes = 64 * kibibyte;
 
 uint64_t compute_write_cost(uint64_t payload_size) {
   return Backlog::entry_overhead_bytes + std::max(payload_size, block_size);
+}
+
+uint64_t count_recovered_bytes(OwnedDisk& disk) {
+  uint64_t bytes = 0;
+  for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
+       sequence <= disk.recovered.get_last_sequence(); sequence = get_next(sequence)) {
+    bytes += Backlog::compute_entry_bytes(disk.unfolded.get_entry(sequence).header);
+  }
+  return bytes;
+}
+
+// Returns bytes * numerator / denominator, but at most bytes.
+uint64_t scale_bytes(uint64_t bytes, uint64_t numerator, uint64_t denominator) {
+  if (numerator >= denominator) return bytes;
+  return absl::Uint128Low64(absl::uint128(bytes) * numerator / denominator);
 }
 
 }  // namespace
@@ -27,14 +51,14 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
   const bool is_guaranteed = charge_guarantee(disk, cost);
   if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
   if (context_.store.awaits_nodes_with_space()) return false;
-  if (waiters_.empty() && has_capacity()) {
-    used_reserve_bytes_ = 0;
+  if (waiters_.empty() && !is_pacing() &&
+      backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) {
+    if (std::exchange(used_reserve_bytes_, 0) > 0)
+      reserve_clock_ += get_max_unfolded_bytes() / reserve_divisor;
     return true;
   }
-  if (!is_guaranteed || used_reserve_bytes_ + cost > get_max_unfolded_bytes() / reserve_divisor) {
-    return false;
-  }
-  used_reserve_bytes_ += cost;
+  if (!waiters_.empty() || !has_capacity(cost)) return is_guaranteed && try_use_reserve(disk, cost);
+  record_admission(cost);
   return true;
 }
 
@@ -49,24 +73,37 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   disk.admission.finish_tag = start_tag + cost;
   // A gateway withdraws and resends its waiting writes whenever it restarts or reconnects.
   absl::Cleanup refund_cost = [&] { disk.admission.finish_tag -= cost; };
+  const Duration guarantee_debt =
+      disk.admission.guarantee_used_until - context_.runtime.get_monotonic_time();
   Condition may_proceed;
   const auto position = waiters_.emplace(start_tag, &may_proceed);
   const absl::Cleanup leave_queue = [&] {
     waiters_.erase(position);
     notify_capacity();
   };
-  while (position != waiters_.begin() || !has_capacity()) co_await may_proceed.wait();
+  while (position != waiters_.begin() || !has_capacity(cost)) {
+    if (position != waiters_.begin() || !has_backlog_capacity()) {
+      co_await may_proceed.wait();
+    } else {
+      co_await may_proceed.wait_until(std::max(last_paced_time_ + compute_pacing_interval(cost),
+                                               context_.get_deadline(min_pacing_sleep)));
+    }
+  }
   std::move(refund_cost).Cancel();
-  virtual_time_ = start_tag;
-  used_reserve_bytes_ = subtract_saturating(used_reserve_bytes_, cost);
+  reserve_clock_ += subtract_saturating(start_tag, std::exchange(virtual_time_, start_tag));
+  record_admission(cost);
+  // The wait pays off no debt, or pacing would make every disk look like one within its guarantee.
+  disk.admission.guarantee_used_until =
+      std::max(disk.admission.guarantee_used_until, context_.get_deadline(guarantee_debt));
 }
 
 void AdmissionController::charge_partial_blocks(DiskAdmission& disk, ByteRange range) {
   const uint64_t cost = range.get_partial_blocks().size() * partial_block_cost;
   if (cost == 0) return;
   const bool is_guaranteed = charge_guarantee(disk, cost);
-  if (waiters_.empty() && has_capacity()) return;
-  (is_guaranteed ? used_reserve_bytes_ : disk.finish_tag) += cost;
+  if (waiters_.empty() && !is_pacing() && has_capacity(cost)) return;
+  if (is_guaranteed && try_use_reserve(disk, cost)) return;
+  disk.finish_tag += cost;
 }
 
 bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
@@ -80,20 +117,35 @@ bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
   return true;
 }
 
-void AdmissionController::add_recovered_entries(OwnedDisk& disk) {
-  for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
-       sequence <= disk.recovered.get_last_sequence(); sequence = get_next(sequence)) {
-    recovered_bytes_ += Backlog::compute_entry_bytes(disk.unfolded.get_entry(sequence).header);
-  }
+// A disk may hold as much of the reserve as is still free, so the disks that have used much of it
+// always leave some for the others.
+bool AdmissionController::try_use_reserve(DiskAdmission& disk, uint64_t cost) {
+  const uint64_t free_bytes =
+      subtract_saturating(get_max_unfolded_bytes() / reserve_divisor, used_reserve_bytes_);
+  const uint64_t held_bytes = is_rule_enforced("disk.reserve_is_shared")
+                                  ? subtract_saturating(disk.reserve_tag, reserve_clock_)
+                                  : 0;
+  if (held_bytes + cost > free_bytes) return false;
+  disk.reserve_tag = reserve_clock_ + held_bytes + cost;
+  used_reserve_bytes_ += cost;
+  return true;
 }
 
-void AdmissionController::recount_recovered_entries(
-    const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks) {
-  if (std::exchange(recovered_bytes_, 0) == 0) return;
-  for (const auto& [disk_id, disk] : disks) {
-    // The entries of a disk that cannot be folded must not stop the writes of the others.
-    if (!disk->is_closed() && !disk->admission.awaits_missing_object) add_recovered_entries(*disk);
-  }
+void AdmissionController::record_admission(uint64_t cost) {
+  used_reserve_bytes_ = subtract_saturating(used_reserve_bytes_, cost);
+  if (!is_pacing()) return;
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  last_paced_time_ =
+      std::clamp(last_paced_time_ + compute_pacing_interval(cost), now - pacing_burst, now);
+}
+
+void AdmissionController::add_recovered_entries(OwnedDisk& disk) {
+  const uint64_t bytes = count_recovered_bytes(disk);
+  const uint64_t available_bytes =
+      subtract_saturating(get_free_bytes(), get_pacing_threshold() / 2);
+  recovered_bytes_ += bytes;
+  if (is_rule_enforced("disk.takeover_leaves_backlog_space"))
+    overdraft_bytes_ += subtract_saturating(bytes, available_bytes);
 }
 
 void AdmissionController::notify_capacity() {
@@ -101,13 +153,34 @@ void AdmissionController::notify_capacity() {
   if (!waiters_.empty()) waiters_.begin()->second->notify_all();
 }
 
+// Recovered entries repay their own share of the overdraft, which therefore never exceeds
+// recovered_bytes_. The stream's own entries repay it with half of their bytes.
+void AdmissionController::begin_fold(const FoldCut& cut) {
+  const uint64_t recovered_share =
+      scale_bytes(overdraft_bytes_, cut.recovered_bytes, recovered_bytes_);
+  fold_ = {.total_bytes = cut.bytes + cut.recovered_bytes,
+           .repaid_bytes = std::min(overdraft_bytes_, recovered_share + cut.bytes / 2)};
+}
+
 void AdmissionController::add_fold_progress(uint64_t bytes) {
-  fold_progress_bytes_ += bytes;
+  fold_.stored_bytes += bytes;
+  fold_.freed_bytes = scale_bytes(subtract_saturating(fold_.total_bytes, fold_.repaid_bytes),
+                                  fold_.stored_bytes, fold_.total_bytes);
   notify_capacity();
 }
 
-void AdmissionController::reset_fold_progress() {
-  fold_progress_bytes_ = 0;
+void AdmissionController::end_fold(const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks,
+                                   bool is_committed) {
+  if (std::exchange(recovered_bytes_, 0) > 0) {
+    for (const auto& [disk_id, disk] : disks) {
+      // The entries of a disk that cannot be folded must not stop the writes of the others.
+      if (!disk->is_closed() && !disk->admission.awaits_missing_object)
+        recovered_bytes_ += count_recovered_bytes(*disk);
+    }
+  }
+  if (is_committed) overdraft_bytes_ -= fold_.repaid_bytes;
+  overdraft_bytes_ = std::min(overdraft_bytes_, recovered_bytes_);
+  fold_ = {};
   notify_capacity();
 }
 
@@ -138,23 +211,50 @@ bool AdmissionController::must_trims_wait() const {
   return context_.store.is_full() && has_space_for(Operation::trim) && !has_backlog_capacity();
 }
 
+// The space of one fold stays unused, since the fold's progress frees no memory before its commit.
+uint64_t AdmissionController::get_free_bytes() const {
+  const uint64_t max_bytes = get_max_unfolded_bytes();
+  const uint64_t unavailable_bytes =
+      max_bytes / reserve_divisor + subtract_saturating(get_max_fold_bytes(), fold_.freed_bytes);
+  return subtract_saturating(max_bytes - unavailable_bytes,
+                             backlog_.get_total_bytes() + recovered_bytes_ - overdraft_bytes_);
+}
+
+// Pacing begins when one and a half folds of entries are not yet stored, so it never starves a
+// fold.
+uint64_t AdmissionController::get_pacing_threshold() const {
+  return get_max_unfolded_bytes() * 5 / 16;
+}
+
+bool AdmissionController::is_pacing() const { return get_free_bytes() < get_pacing_threshold(); }
+
+// The rate is unlimited at the threshold, and tends to free_bytes per pacing_period as they run
+// out. So it settles at the fold's rate, and decays exponentially while the fold makes no progress.
+Duration AdmissionController::compute_pacing_interval(uint64_t cost) const {
+  if (!is_pacing() || writer_.is_fenced() || !is_rule_enforced("disk.writes_are_paced")) return {};
+  const double free_bytes = std::max(static_cast<double>(get_free_bytes()), 1.0);
+  const auto interval = pacing_period * static_cast<double>(cost) *
+                        (1 / free_bytes - 1 / static_cast<double>(get_pacing_threshold()));
+  return interval < max_pacing_interval ? std::chrono::duration_cast<Duration>(interval)
+                                        : max_pacing_interval;
+}
+
 // A write that will be refused needs no backlog space.
-bool AdmissionController::has_capacity() const {
-  return has_backlog_capacity() || context_.store.is_full();
+bool AdmissionController::has_capacity(uint64_t cost) const {
+  return (has_backlog_capacity() && last_paced_time_ + compute_pacing_interval(cost) <=
+                                        context_.runtime.get_monotonic_time()) ||
+         context_.store.is_full();
 }
 
 bool AdmissionController::has_backlog_capacity() const {
-  const uint64_t max_bytes = get_max_unfolded_bytes();
-  const uint64_t unavailable_bytes =
-      max_bytes / reserve_divisor + subtract_saturating(get_max_fold_bytes(), fold_progress_bytes_);
-  return (backlog_.get_total_bytes() + recovered_bytes_ < max_bytes - unavailable_bytes &&
+  return (get_free_bytes() > 0 &&
           backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) ||
          writer_.is_fenced();
 }
 
 bool AdmissionController::is_congested() const {
-  return backlog_.get_in_flight_bytes() > context_.options.max_in_flight_bytes / 2 ||
-         backlog_.get_total_bytes() > get_max_unfolded_bytes() * 5 / 8;
+  return backlog_.get_in_flight_bytes() > context_.options.max_in_flight_bytes / 2 || is_pacing() ||
+         last_paced_time_ + 1s > context_.runtime.get_monotonic_time();
 }
 
 }  // namespace varve::disk

@@ -7,11 +7,13 @@
 
 namespace varve::disk {
 
-// Decides when a write may enter the log of one stream. While the unfolded or the unacknowledged
-// bytes are at their bound, writes wait in start-time fair queueing, which gives every disk the
-// same cost per second. A disk that stays within a guaranteed rate passes that queue. Invariant:
-// while writes wait, those that pass them get at most the reserve, and beyond it as much as the
-// queue does. Thread: the stream's event loop.
+// Decides when a write may enter the log of one stream. As the unfolded bytes approach their bound,
+// writes are paced: the less backlog space is free, the longer the interval between them. They wait
+// for that, and for the bound on unacknowledged bytes, in start-time fair queueing, which gives
+// every disk the same cost per second. A disk that stays within a guaranteed rate passes that
+// queue. Invariants: while writes wait, those that pass them get at most the reserve, and beyond it
+// as much as the queue does. The stream's own entries and those of the running fold stay within the
+// bound. Thread: the stream's event loop. See journal/disk/decisions/pacing-writes.md.
 class AdmissionController {
  public:
   AdmissionController(ServerContext& context, const log::StreamWriter& writer,
@@ -26,21 +28,27 @@ class AdmissionController {
   // Adds the cost of the blocks that range covers in part, which the fold must read.
   void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
 
-  // Entries that a disk has recovered count against the bound on unfolded bytes too.
+  // Entries that a disk has recovered count against the bound on unfolded bytes too. Those that
+  // would stop the writes are an overdraft, which the folds repay with a part of their progress.
   void add_recovered_entries(OwnedDisk& disk);
-  // Call it with all disks of the stream after a fold.
-  void recount_recovered_entries(const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks);
 
   // Call it when bytes have become durable, or the stream has been fenced.
   void notify_capacity();
+  // Call it when an attempt to fold has selected its entries.
+  void begin_fold(const FoldCut& cut);
   // The running fold's progress frees backlog space at once, so admission follows its pace smoothly
   // and does not stop and start with each commit.
   void add_fold_progress(uint64_t bytes);
-  void reset_fold_progress();
+  // Call it with all disks of the stream, once the backlog has dropped what the attempt has folded.
+  void end_fold(const std::map<DiskId, std::shared_ptr<OwnedDisk>>& disks, bool is_committed);
 
   // One fold takes at most about this much, so that memory is freed at short intervals.
   uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
   bool is_congested() const;
+  // True if more entries are unfolded than one fold takes.
+  bool is_lagging() const {
+    return backlog_.get_total_bytes() + recovered_bytes_ > get_max_fold_bytes();
+  }
   // A takeover cannot refuse its entries, so it can cause this.
   bool exceeds_unfolded_bound() const {
     return backlog_.get_total_bytes() + recovered_bytes_ > get_max_unfolded_bytes();
@@ -51,9 +59,26 @@ class AdmissionController {
   }
 
  private:
+  struct RunningFold {
+    uint64_t total_bytes = 0;
+    uint64_t repaid_bytes = 0;  // The part of total_bytes that repays the overdraft.
+    uint64_t stored_bytes = 0;
+    uint64_t freed_bytes = 0;  // The part of stored_bytes that new writes may use.
+  };
+
   uint64_t estimate_thread_headroom() const;
   uint64_t get_max_unfolded_bytes() const;
-  bool has_capacity() const;
+  // Returns the backlog space that writes may use without the reserve.
+  uint64_t get_free_bytes() const;
+  // Writes are paced while get_free_bytes is below the result.
+  uint64_t get_pacing_threshold() const;
+  bool is_pacing() const;
+  // Returns the time that a write of cost waits after the last paced one.
+  Duration compute_pacing_interval(uint64_t cost) const;
+  // Accounts for a write that did not use the reserve.
+  void record_admission(uint64_t cost);
+  bool try_use_reserve(DiskAdmission& disk, uint64_t cost);
+  bool has_capacity(uint64_t cost) const;
   bool has_backlog_capacity() const;
   bool must_trims_wait() const;
   bool has_disk_capacity(const DiskAdmission& disk) const {
@@ -70,8 +95,11 @@ class AdmissionController {
   Condition may_trims_proceed_;
   uint64_t virtual_time_ = 0;
   uint64_t used_reserve_bytes_ = 0;
-  uint64_t fold_progress_bytes_ = 0;
+  uint64_t reserve_clock_ = 0;  // See DiskAdmission::reserve_tag.
+  RunningFold fold_;
   uint64_t recovered_bytes_ = 0;
+  uint64_t overdraft_bytes_ = 0;  // The part of recovered_bytes_ that takes no backlog space.
+  MonotonicTime last_paced_time_ = MonotonicTime::min();
   MonotonicTime last_guaranteed_time_ = MonotonicTime::min();
 };
 

@@ -45,11 +45,19 @@ void Backlog::mark_durable(BatchNumber batch, MonotonicTime now) {
   write_count.Increment(static_cast<double>(entry_count));
 }
 
-FoldCut Backlog::select_cut(uint64_t max_bytes) const {
+FoldCut Backlog::select_cut(uint64_t max_bytes, const std::set<DiskId>& blocked_disk_ids) const {
+  const auto is_batch_blocked = [&](size_t first_index) {
+    const BatchNumber batch = runs_[first_index].batch;
+    for (size_t index = first_index; index < runs_.size() && runs_[index].batch == batch; ++index) {
+      if (blocked_disk_ids.contains(runs_[index].disk->get_id())) return true;
+    }
+    return false;
+  };
   FoldCut cut{.last_batch = folded_batch_};
   for (; cut.run_count < durable_run_count_; ++cut.run_count) {
     const Run& run = runs_[cut.run_count];
-    if (cut.bytes >= max_bytes && run.batch != cut.last_batch) break;
+    if (run.batch != cut.last_batch && (cut.bytes >= max_bytes || is_batch_blocked(cut.run_count)))
+      break;
     cut.last_batch = run.batch;
     cut.disks[run.disk->get_id()] = {run.disk, run.last_sequence};
     cut.bytes += run.bytes;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "base/metrics.h"
 #include "disk/state/owned_disk.h"
@@ -42,8 +43,9 @@ class Backlog {
                  MonotonicTime now);
   // Makes the entries of the batches through batch visible in their disks.
   void mark_durable(BatchNumber batch, MonotonicTime now);
-  // Returns the oldest durable batches, stopping after the one that reaches max_bytes.
-  FoldCut select_cut(uint64_t max_bytes) const;
+  // Returns the oldest durable batches, stopping after the one that reaches max_bytes, or before
+  // the first that has an entry of blocked_disk_ids.
+  FoldCut select_cut(uint64_t max_bytes, const std::set<DiskId>& blocked_disk_ids) const;
   void drop_folded(const FoldCut& cut);
 
   BatchNumber get_last_batch() const { return last_batch_; }

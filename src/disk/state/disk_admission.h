@@ -13,6 +13,8 @@ struct DiskAdmission {
   uint64_t in_flight_bytes = 0;        // Sequenced and not yet durable, as the Backlog counts them.
   bool awaits_missing_object = false;  // See FoldFailure.
   uint64_t finish_tag = 0;             // Of its last write in the fair queue.
+  // It has used as much of the reserve as this exceeds the AdmissionController's reserve clock.
+  uint64_t reserve_tag = 0;
   // The time at which the guaranteed rate has paid for all its writes.
   MonotonicTime guarantee_used_until;
   // When the latest requested fold of a rate-limited disk began, or is to begin.

@@ -57,6 +57,20 @@ TEST(BalancePlanTest, MovesLoadOffACongestedNodeAndNeverOntoOne) {
               ElementsAre(DiskMove{DiskId{1}, NodeId{2}}, DiskMove{DiskId{2}, NodeId{2}}));
 }
 
+TEST(BalancePlanTest, MovesNothingOntoAThreadWhoseFoldLagsOrWhoseWritesQueue) {
+  for (const auto set_flag : {&ThreadLoad::set_is_lagging, &ThreadLoad::set_is_congested}) {
+    for (const bool is_set : {false, true}) {
+      std::map<NodeId, LoadResponse> loads;
+      add_thread(loads[NodeId{1}], 0.9, std::vector<double>(10, 1));
+      loads[NodeId{1}].mutable_threads(0)->set_is_congested(true);
+      add_thread(loads[NodeId{2}], 0.1, {1});
+      (loads[NodeId{2}].mutable_threads(0)->*set_flag)(is_set);
+      EXPECT_EQ(plan_node_moves(loads, 10).empty(), is_set);
+      EXPECT_EQ(plan_disk_moves(loads, 10).empty(), is_set);
+    }
+  }
+}
+
 TEST(BalancePlanTest, RelievesASlowNodeBelowTheMeanAndAvoidsAnotherSlowOne) {
   std::map<NodeId, LoadResponse> loads;
   add_thread(loads[NodeId{1}], 0.5, std::vector<double>(7, 1));

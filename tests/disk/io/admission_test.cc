@@ -107,7 +107,8 @@ TEST(AdmissionTest, WithdrawnWritesDoNotDelayTheNextWrite) {
     TaskGroup writers;
     for (int request_index = 0; request_index < 32; ++request_index)
       writers.spawn(write_repeatedly(cluster, loaded, std::string(block_size, 'a'), loaded_bytes));
-    cluster.run_for(2s);
+    // Pacing slows the writes, so they take this long to fill the backlog.
+    cluster.run_for(30s);
     for (int count = 0; count < withdrawal_count; ++count) {
       auto admission = run_with_timeout(10ms, resent.get_attachment().admit(true, write_size));
       EXPECT_FALSE(cluster.run(cluster.get_node(0).call(std::move(admission))).ok());
