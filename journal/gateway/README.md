@@ -50,6 +50,7 @@ Generated by `scripts/index-journal`.
 | [A plaintext gateway served the disks of another cluster](bugs/gateway-serves-other-cluster.md) | 2027-01-09 | fixed |
 | [A gateway took the clients of another that had the same path in another mount namespace](bugs/gateways-share-keeper.md) | 2027-01-09 | fixed |
 | [A gateway's restart during a detachment left the disk needing `--force`](bugs/interrupted-detachment-needs-force.md) | 2027-01-09 | fixed |
+| [A gateway could not join an attachment whose first session it had not seen](bugs/join-needs-first-secret.md) | 2027-01-10 | fixed |
 | [A gateway kill during the first write let a second writer overwrite a restore](bugs/kill-during-exchange-drops-fence.md) | 2027-01-09 | fixed |
 | [A gateway kill during an exchange could fail both connections](bugs/kill-during-exchange-fails-both.md) | 2027-01-09 | fixed |
 | [A second node that returns after its process has written escapes the fence](bugs/late-node-escapes-fence.md) | 2027-01-09 | fixed |
@@ -59,6 +60,7 @@ Generated by `scripts/index-journal`.
 | [Thousands of simultaneous resumptions made no progress](bugs/mass-resumption-never-ends.md) | 2027-01-09 | fixed |
 | [A reconnecting source fenced the destination of its migration](bugs/migration-destination-is-fenced.md) | 2027-01-09 | fixed |
 | [The refusal of `disk move` named a relaying node as the client to stop](bugs/move-refusal-names-relay.md) | 2027-01-09 | fixed |
+| [Named attachments left files and grants, and an invented id revoked them](bugs/named-attachment-leftovers.md) | 2027-01-10 | fixed |
 | [A new network namespace of the gateway ends the need for `--force`](bugs/new-gateway-namespace-needs-no-force.md) | 2027-01-09 | fixed |
 | [A node that was added before a VM's next request took the writer's attachment](bugs/new-node-takes-writer-attachment.md) | 2027-01-09 | fixed |
 | [A newer reading node failed its process after a reconnection](bugs/newer-reader-fails-writer.md) | 2027-01-09 | fixed |
@@ -67,6 +69,7 @@ Generated by `scripts/index-journal`.
 | [A short partition disconnected a relay's clients](bugs/partition-closes-relayed-clients.md) | 2027-01-09 | fixed |
 | [The retry timeout expires while a gateway is paused](bugs/paused-gateway-ends-retry-timeout.md) | 2027-01-10 | fixed |
 | [A restarted gateway confirmed a closed client](bugs/probe-after-gateway-restart.md) | 2027-01-09 | fixed |
+| [libnbd failed at its shutdown after another client had connected](bugs/probed-libnbd-fails-at-shutdown.md) | 2027-01-10 | fixed |
 | [A client of `NAME:ID` escaped its fence by `disk reconnect`](bugs/qualified-name-escapes-fence.md) | 2027-01-09 | fixed |
 | [A returning reader of a deleted image got no reply](bugs/reader-of-deleted-image-waits.md) | 2027-01-09 | fixed |
 | [A reconnecting writer got its own fenced attachment](bugs/reconnect-swaps-attachments.md) | 2027-01-09 | fixed |

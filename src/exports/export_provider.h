@@ -20,6 +20,8 @@ struct AttachRequest {
   DiskId resumed_disk_id{};
   AttachmentId joined_attachment_id{};  // Zero if the resumed session has created its attachment.
   SessionId resumed_session_id{};
+  // For a join: the session of that attachment that has resumption_secret, or zero for its first.
+  SessionId secret_session_id{};
   uint64_t resumption_secret = 0;
   // How long the client has already waited for the owner, which shortens the check of its health.
   Duration owner_unresponsive_duration{};

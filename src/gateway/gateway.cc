@@ -106,7 +106,7 @@ Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
                                join_error);
   attachment.set_replay_buffer(buffer);
   join_floor(connection.get_socket(), attachment);
-  origins_.track_kept_session(attachment);
+  origins_.track_kept_session(attachment, buffer.has_named_attachment());
   if (join && join_error.ok()) origins_.end_awaited_join(former_info);
   // The pending writes of a closed connection must not be applied now. The destructor detaches.
   if (has_event(*descriptor, 0)) {

@@ -39,6 +39,7 @@ RecordedAttachment make_attachment(const exports::ExportInfo& info) {
   attachment.set_disk_id(get_value(info.disk_id));
   attachment.set_id(info.is_read_only ? 0 : get_value(info.attachment_id));
   attachment.set_secret(info.resumption_secret);
+  attachment.set_secret_session_id(get_value(info.session_id));
   attachment.set_canonical_name(info.canonical_name);
   return attachment;
 }
@@ -46,7 +47,9 @@ RecordedAttachment make_attachment(const exports::ExportInfo& info) {
 nbd::ExportChoice make_join_choice(const RecordedAttachment& attachment) {
   nbd::ExportChoice choice = GatewayAttachment::make_choice(attachment.canonical_name());
   choice.resumption_secret = attachment.secret();
-  choice.join = {.disk_id = attachment.disk_id(), .attachment_id = attachment.id()};
+  choice.join = {.disk_id = attachment.disk_id(),
+                 .attachment_id = attachment.id(),
+                 .secret_session_id = attachment.secret_session_id()};
   return choice;
 }
 
@@ -121,13 +124,16 @@ Task<exports::Floor> OriginTable::read_former_floor(RecordedAttachment attachmen
   }
 }
 
-void OriginTable::track_kept_session(GatewayAttachment& session) {
+void OriginTable::track_kept_session(GatewayAttachment& session, bool is_named) {
   const exports::ExportInfo& info = session.get_info();
   if (const auto location = find_session({info.disk_id, info.session_id})) {
     if (location->session->state() != RecordedSession::OPEN) {
       location->session->set_state(RecordedSession::OPEN);
       save_record(location->record_id);
     }
+  } else if (is_named) {
+    const exports::AttachmentName name{info.canonical_name, info.disk_id, info.attachment_id};
+    save_record(add_session(session, {name.format()}));
   } else {
     save_record(add_session(
         session,
@@ -214,30 +220,60 @@ Task<bool> OriginTable::is_suspect(Candidate candidate) {
                                                       router_.get_options().confirmation_timeout);
 }
 
+// True if the origin has attachments of export_name, and each reads the state of just that name.
+bool OriginTable::has_only_readers_of_name(const ClientOrigin& origin,
+                                           const std::string& export_name) const {
+  bool has_reader = false;
+  for (const auto& [id, record] : records_) {
+    if (!is_record_of(record.value, origin, export_name)) continue;
+    for (const RecordedAttachment& attachment : record.value.attachments()) {
+      if (!is_read_only(attachment) || attachment.canonical_name() != export_name) return false;
+      has_reader = true;
+    }
+  }
+  return has_reader;
+}
+
 // Of two overlapping handshakes, the client may have abandoned the first, whose attachment the
-// second would then revoke. So they run one at a time.
+// second would then revoke. So they run one at a time, unless they are those of readers.
 Task<Result<std::unique_ptr<GatewayAttachment>>> OriginTable::open_session(
     ClientOrigin origin, std::string export_name, std::string gateway_address) {
   const std::pair handshake_key(origin.process_id, export_name);
-  while (!running_handshakes_.insert(handshake_key).second) co_await has_handshake_ended_.wait();
+  while (running_handshakes_.contains(handshake_key) &&
+         !has_only_readers_of_name(origin, export_name)) {
+    co_await has_handshake_ended_.wait();
+  }
+  const bool is_exclusive = running_handshakes_.insert(handshake_key).second;
   const absl::Cleanup end_handshake = [&] {
+    if (!is_exclusive) return;
     running_handshakes_.erase(handshake_key);
     has_handshake_ended_.notify_all();
   };
-  std::vector<Candidate> candidates;
-  if (!exports::AttachmentName::has_attachment(export_name)) {
-    candidates = list_candidates(
-        [&](const OriginRecord& record) { return is_record_of(record, origin, export_name); });
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(
-      nbd::OpenedExport opened,
-      co_await open_export(std::move(candidates), export_name, std::move(gateway_address)));
+  std::vector<Candidate> candidates = list_candidates(
+      [&](const OriginRecord& record) { return is_record_of(record, origin, export_name); });
+  Task<Result<nbd::OpenedExport>> opening =
+      exports::AttachmentName::has_attachment(export_name)
+          ? open_named_export(std::move(candidates), export_name)
+          : open_export(std::move(candidates), export_name, std::move(gateway_address));
+  VARVE_CO_ASSIGN_OR_RETURN(nbd::OpenedExport opened, co_await opening);
   const exports::ExportInfo info = opened.info;
   auto session = std::make_unique<GatewayAttachment>(router_, origin, info, std::move(opened));
   const uint64_t record_id = add_session(*session, {export_name});
   track_session(*session);
   VARVE_CO_RETURN_IF_ERROR(co_await save_record(record_id).wait_for_value());
   co_return session;
+}
+
+// A running client joins by its secret, which unlike the name is not bound to the credential that
+// the gateway had when the disk was attached. The name's refusal has the better message.
+Task<Result<nbd::OpenedExport>> OriginTable::open_named_export(std::vector<Candidate> candidates,
+                                                               std::string export_name) {
+  for (const Candidate& candidate : candidates) {
+    Result<nbd::OpenedExport> opened =
+        co_await router_.open_export(make_join_choice(candidate.attachment), false);
+    if (!is_refusal(opened.status())) co_return opened;
+  }
+  co_return co_await router_.open_export(GatewayAttachment::make_choice(export_name), false);
 }
 
 // Only the owner knows whether an attachment is revoked, which it says by refusing a join. Several
@@ -399,6 +435,12 @@ Future<Status> OriginTable::end_session(SessionKey key, bool is_lost) {
 void OriginTable::suspend_session(SessionKey key) {
   const auto location = find_session(key);
   if (!location) return;
+  // Neither an exit nor an unblocking would ever delete this session.
+  const OriginRecord& record = records_.at(location->record_id).value;
+  if (record.process_id() == 0 && !record.has_client_exited() &&
+      exports::AttachmentName::has_attachment(record.export_names(0))) {
+    return remove_session(key);
+  }
   location->session->set_state(RecordedSession::SUSPENDED);
   const auto& sessions = location->attachment->sessions();
   if (std::ranges::count(sessions, RecordedSession::SUSPENDED, &RecordedSession::state) >

@@ -22,8 +22,8 @@ class OriginTable {
   void use_store(std::shared_ptr<OriginStore> store, std::vector<OriginRecord> records);
   // Follows use_store. Adds each disk that a process had open, or was about to reopen.
   void add_former_disks(ClientFloors& floors);
-  // Continues a session of the last gateway.
-  void track_kept_session(GatewayAttachment& session);
+  // Continues a session of the last gateway. If its record has been deleted, it gets a new one.
+  void track_kept_session(GatewayAttachment& session, bool is_named);
   // Follows the last track_kept_session. The other sessions of the last gateway are lost.
   void end_recovery();
   // Returns the choice with which a kept connection of cluster version 2 must open a new session.
@@ -64,9 +64,12 @@ class OriginTable {
   RecordedAttachment* find_attachment(uint64_t record_id, const RecordedAttachment& attachment);
   std::optional<SessionLocation> find_session(SessionKey key);
   Task<bool> is_suspect(Candidate candidate);
+  bool has_only_readers_of_name(const ClientOrigin& origin, const std::string& export_name) const;
   bool has_client(const Candidate& candidate);
   Task<Result<nbd::OpenedExport>> open_export(std::vector<Candidate> candidates,
                                               std::string export_name, std::string gateway_address);
+  Task<Result<nbd::OpenedExport>> open_named_export(std::vector<Candidate> candidates,
+                                                    std::string export_name);
   Task<Result<bool>> is_revoked(Candidate candidate);
   Task<exports::Floor> read_former_floor(RecordedAttachment attachment);
   void discard_export(nbd::OpenedExport opened);

@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "exports/attachment_name.h"
 #include "runtime/uring_queue.h"
 
 namespace varve::gateway {
@@ -71,6 +72,7 @@ struct ReplayBuffer::Header {
   uint64_t resumption_secret = 0;
   SessionState session_state = SessionState::open;
   AttachmentId joined_attachment_id{};  // Zero from cluster version 2, which has no joins.
+  bool has_named_attachment = false;
 };
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
@@ -80,16 +82,17 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::Export
   if (!file->is_valid() || ::ftruncate(file->get_number(), memory_size) != 0)
     return make_memory_error();
   VARVE_ASSIGN_OR_RETURN(std::unique_ptr<ReplayBuffer> buffer, map_memory(std::move(file)));
-  Header& header =
-      *buffer->header_ = {.disk_id = info.disk_id,
-                          .session_id = info.session_id,
-                          .size_bytes = info.size_bytes,
-                          .is_read_only = info.is_read_only,
-                          .allows_multiple_connections = info.allows_multiple_connections,
-                          .has_structured_replies = choice.has_structured_replies,
-                          .has_allocation_context = choice.has_allocation_context,
-                          .resumption_secret = info.resumption_secret,
-                          .joined_attachment_id = info.attachment_id};
+  Header& header = *buffer->header_ = {
+      .disk_id = info.disk_id,
+      .session_id = info.session_id,
+      .size_bytes = info.size_bytes,
+      .is_read_only = info.is_read_only,
+      .allows_multiple_connections = info.allows_multiple_connections,
+      .has_structured_replies = choice.has_structured_replies,
+      .has_allocation_context = choice.has_allocation_context,
+      .resumption_secret = info.resumption_secret,
+      .joined_attachment_id = info.attachment_id,
+      .has_named_attachment = exports::AttachmentName::has_attachment(choice.export_name)};
   info.canonical_name.copy(header.canonical_name.data(), nbd::nbd_max_string_size);
   copy_bytes(early_input, buffer->input_);
   buffer->get_state().input_end = early_input.size();
@@ -166,6 +169,8 @@ nbd::ExportChoice ReplayBuffer::get_choice() const {
           .has_structured_replies = header_->has_structured_replies,
           .has_allocation_context = header_->has_allocation_context};
 }
+
+bool ReplayBuffer::has_named_attachment() const { return header_->has_named_attachment; }
 
 std::string ReplayBuffer::get_server_address() const { return header_->server_address.data(); }
 

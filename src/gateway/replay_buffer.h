@@ -44,6 +44,7 @@ class ReplayBuffer {
   // The connection continues as a new session of the same disk.
   void replace_session(const exports::ExportInfo& info);
   nbd::ExportChoice get_choice() const;
+  bool has_named_attachment() const;
   // Does not map memory_file.
   static SessionState read_session_state(const FileDescriptor& memory_file);
   void set_session_state(SessionState state);

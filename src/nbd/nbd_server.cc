@@ -45,6 +45,7 @@ exports::AttachRequest make_attach_request(const ExportChoice& choice,
   if (choice.join) {
     request.resumed_disk_id = DiskId{choice.join->disk_id.value()};
     request.joined_attachment_id = AttachmentId{choice.join->attachment_id.value()};
+    request.secret_session_id = SessionId{choice.join->secret_session_id.value()};
   }
   if (!choice.origin) return request;
   request.may_return = (choice.origin->flags & nbd_origin_flag_may_return) != 0 && !is_resumable;

@@ -144,10 +144,10 @@ Task<Status> NbdSession::receive_requests() {
                            request.magic.value(), nbd_request_magic);
     }
     const NbdCommand command = get_command(request);
-    if (command == NbdCommand::disconnect) co_return co_await disconnect();
+    if (command == NbdCommand::disconnect) co_return co_await disconnect(request.cookie);
     if (command == NbdCommand::varve_detach && choice_.extension) {
       VARVE_CO_RETURN_IF_ERROR(co_await confirm_detachment(request.cookie));
-      co_return co_await disconnect();
+      co_return co_await disconnect(request.cookie);
     }
     const uint32_t payload_size = get_payload_size(request);
 
@@ -271,7 +271,8 @@ Task<Status> NbdSession::confirm_detachment(uint64_t cookie) {
   co_return Status();
 }
 
-Task<Status> NbdSession::disconnect() {
+Task<Status> NbdSession::disconnect(uint64_t cookie) {
+  is_disconnecting_ = true;
   exports::TrackedSession* const tracker = attachment_.get_tracker();
   const Future<Status> record_status =
       tracker != nullptr ? tracker->record_disconnect() : exports::make_ready_future();
@@ -279,6 +280,11 @@ Task<Status> NbdSession::disconnect() {
   if (!ignores_requests_) attachment_.detach();
   (co_await run_with_timeout(options_.disconnect_timeout, record_status.wait_for_value()))
       .IgnoreError();
+  // NBD_CMD_DISC has no reply, but libnbd accepts one, and fails if the stream ends within one.
+  if (replies_.get_sent_ahead_size() > 0) {
+    replies_.write_success(cookie);
+    (co_await output_.flush()).IgnoreError();  // QEMU has closed its socket.
+  }
   co_await connection_.get_socket().shutdown_output();
   co_return Status();
 }
@@ -293,6 +299,7 @@ Task<Status> NbdSession::probe_client() {
 }
 
 Task<Status> NbdSession::probe_client_for_tracker() {
+  if (is_disconnecting_) co_return Status();
   if (does_probe_need_output(connection_.get_socket())) {
     if (replies_.get_sent_ahead_size() >= max_tracker_probe_count)
       co_return absl::ResourceExhaustedError("the idle connection has no byte left for a probe");

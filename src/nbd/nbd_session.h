@@ -61,7 +61,7 @@ class NbdSession {
   bool has_too_many_requests() const;
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();
-  Task<Status> disconnect();
+  Task<Status> disconnect(uint64_t cookie);
   Task<Status> confirm_detachment(uint64_t cookie);
   Task<Status> probe_client();
   Task<Status> probe_client_for_tracker();
@@ -106,6 +106,7 @@ class NbdSession {
   uint64_t private_query_bytes_ = 0;  // Reserved until the reply is queued.
   uint64_t shared_query_bytes_ = 0;   // Reserved until the reply is sent.
   bool ignores_requests_ = false;
+  bool is_disconnecting_ = false;
   bool reports_floors_ = false;  // The client has sent one.
   bool is_awaiting_header_ = false;
   Condition has_pending_write_;

@@ -179,6 +179,8 @@ struct NbdAttachOption {
 struct NbdJoinOption {
   Big64 disk_id = 0;
   Big64 attachment_id = 0;
+  // For a new session: the earlier one whose secret the client presents, or zero for the first.
+  Big64 secret_session_id = 0;
 };
 
 // The data of NbdOptionReply::varve_attachment.

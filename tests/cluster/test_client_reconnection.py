@@ -16,6 +16,7 @@ from reconnection import (assert_is_blocked, create_export, kill_gateway, kill_g
                           list_origin_files, lose_connections, read_start, reconnect_disk,
                           restart_gateway, restore_by_force, try_restore, try_write,
                           wait_until_kept)
+from secured_cluster import SecuredCluster
 from test_host_names import needs_namespaces
 from test_past_state_pins import count_pins
 
@@ -247,6 +248,38 @@ def test_restore_needs_force_after_disk_reconnect_on_tcp(cluster):
         wait_until(lambda: not cluster.get_disk_info("disk")["attachments"],
                    "the session had ended")
         assert not try_restore(cluster)
+
+
+def test_next_gateway_completes_an_interrupted_detachment(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "disk") as reader:
+        with NbdClient(address, "disk") as writer:
+            writer.write(0, b"one")
+            for node in cluster.nodes.values():
+                node.pause()
+        kill_gateway(cluster, address)
+        for node in cluster.nodes.values():
+            node.resume()
+        cluster.start_gateway(address=address)
+        assert reader.read(0, 3) == b"one"
+        wait_until(lambda: try_restore(cluster), "the restore needed no --force")
+
+
+def test_process_returns_once_its_revoked_grant_is_restored():
+    with SecuredCluster() as cluster:
+        cluster.start()
+        address = cluster.start_gateway("--cluster", cluster.issue_client("hypervisor"))
+        cluster.create_disk("disk", MEBIBYTE)
+        cluster.run("client", "grant", "hypervisor", "disk")
+        with NbdClient(address, "disk") as writer, NbdClient(address, "disk"):
+            writer.write(0, b"old")
+            cluster.run("client", "revoke", "hypervisor", "disk")
+            reconnect_disk(cluster, address)
+        with pytest.raises(NbdError, match="not granted"):
+            NbdClient(address, "disk")
+        cluster.run("client", "grant", "hypervisor", "disk")
+        assert try_write(address, b"new")
 
 
 def test_handshake_fails_without_a_writable_state_directory(cluster):

@@ -3,9 +3,10 @@
 import os
 import re
 
-from local_cluster import BINARY, MEBIBYTE, REPOSITORY, is_listening, run_program, wait_until
+from local_cluster import (BINARY, MEBIBYTE, REPOSITORY, format_uri, is_listening, run_program,
+                           wait_until)
 from nbd_client import NbdClient
-from reconnection import create_export
+from reconnection import create_export, reconnect_disk, restart_gateway, wait_until_kept
 from secured_cluster import SecuredCluster
 
 
@@ -43,6 +44,28 @@ def test_running_client_continues_under_the_replacement_credential():
                                   address=address)
             client.write(3, b"new")
             assert client.read(0, 6) == b"oldnew"
+
+
+def test_client_of_a_named_attachment_reconnects_under_the_replacement_credential():
+    with SecuredCluster() as cluster:
+        cluster.start()
+        address = cluster.start_gateway("--cluster", cluster.issue_client("hypervisor-1"))
+        cluster.create_disk("disk", MEBIBYTE)
+        name = cluster.run_json("disk", "attach", "disk", "--host", "hypervisor-1")["export_name"]
+        with NbdClient(address, name) as client:
+            client.write(0, b"old")
+            run_documented_commands(cluster)
+            wait_until_kept(cluster, 1)
+            restart_gateway(cluster, address, "--cluster",
+                            cluster.directory / "clients/hypervisor-2")
+            client.write(3, b"new")
+            reconnect_disk(cluster, address)
+        with NbdClient(address, name) as client:
+            assert client.read(0, 6) == b"oldnew"
+        # Another process has no session whose secret the gateway could present.
+        result = run_program("qemu-io", "-f", "raw", "-c", "read 0 512", format_uri(address, name),
+                             check=False)
+        assert "not attached to client=hypervisor-2" in result.stderr
 
 
 def test_reader_of_a_replaced_image_continues_under_the_replacement_credential():

@@ -7,9 +7,10 @@ import sys
 import time
 
 import network_namespace
-from local_cluster import BINARY, MEBIBYTE, has_keeper_accepted, is_listening, wait_until
+from local_cluster import (BINARY, MEBIBYTE, RESERVATION_PORT_OFFSET, has_keeper_accepted,
+                           is_listening, wait_until)
 from nbd_client import NbdClient
-from reconnection import needs_network_namespace, reconnect_disk
+from reconnection import kill_gateway, needs_network_namespace, reconnect_disk, try_restore
 from test_past_state_pins import count_pins, open_past_state
 
 
@@ -64,3 +65,24 @@ def test_gateway_of_another_network_namespace_does_not_unpin_the_readers_of_its_
                    "the keeper had accepted the second gateway")
         time.sleep(5)  # Its first sweeps have run.
         assert count_pins(cluster) > 0
+
+
+@needs_network_namespace
+def test_restore_needs_force_after_the_gateway_has_changed_its_network_namespace(cluster):
+    def start_gateway_in_namespace():
+        cluster.gateways[address] = cluster.spawn(
+            "gateway", "gateway", "--listen", address, command_prefix=[
+                sys.executable, network_namespace.__file__, str(cluster.base_port),
+                str(cluster.base_port + RESERVATION_PORT_OFFSET)])
+        wait_until(lambda: is_listening(address), "the gateway ran")
+
+    cluster.create_disk("disk", MEBIBYTE)
+    address = f"{cluster.scratch_directory}/namespace.sock"
+    start_gateway_in_namespace()
+    with NbdClient(address, "disk") as client:
+        client.write(0, b"one")
+        reconnect_disk(cluster, address)
+    kill_gateway(cluster, address)
+    start_gateway_in_namespace()
+    time.sleep(5)  # It has looked for exited processes.
+    assert not try_restore(cluster)

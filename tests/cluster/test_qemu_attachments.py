@@ -2,14 +2,16 @@
 attachments."""
 
 import contextlib
+import json
 
 import pytest
 
 from local_cluster import MEBIBYTE, wait_until
 from nbd_client import NbdClient, NbdError, read_export
 from qemu_process import Qemu
-from reconnection import (lose_connections, needs_network_namespace, read_start, reconnect_disk,
-                          restore_by_force)
+from reconnection import (kill_gateway, list_origin_files, lose_connections,
+                          needs_network_namespace, read_start, reconnect_disk, restore_by_force,
+                          wait_until_kept)
 from secured_cluster import SecuredCluster
 from test_secured_cluster import create_tls_context
 
@@ -82,6 +84,38 @@ def test_qemu_returns_after_a_failure_but_not_after_a_forced_restore(cluster, ro
     assert read_start(cluster, 1)[0] == 0
 
 
+def restart_gateway_without_records(cluster, address):
+    wait_until_kept(cluster, 1)
+    kill_gateway(cluster, address)
+    for path in list_origin_files(cluster):
+        path.unlink()
+    cluster.start_gateway(address=address)
+
+
+def test_joined_session_returns_after_its_record_was_deleted(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    with Qemu(address, reconnect_delay=60) as qemu:
+        reconnect_disk(cluster, address)
+        qemu.write_pattern(1)
+        restart_gateway_without_records(cluster, address)
+        qemu.write_pattern(2)
+        reconnect_disk(cluster, address)
+        qemu.write_pattern(3)
+        assert read_start(cluster, 1)[0] == 3
+
+
+def test_plain_name_does_not_join_a_named_session_whose_record_was_deleted(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway(uses_tcp=True)
+    with Qemu(address, attach_disk(cluster, "host")) as qemu:
+        restart_gateway_without_records(cluster, address)
+        qemu.write_pattern(1)
+        reconnect_disk(cluster, address)
+        with pytest.raises(NbdError, match="is attached to host=host"):
+            NbdClient(address, "disk")
+
+
 def test_qemu_that_was_probed_while_idle_closes_its_session(cluster):
     """The probes leave unread bytes, so its close resets the connection."""
     cluster.create_disk("disk", MEBIBYTE)
@@ -131,6 +165,19 @@ def test_saved_vm_does_not_resume_on_a_restored_disk(cluster):
     assert read_start(cluster, 1)[0] == 3
 
 
+def test_restore_of_a_list_prints_the_successors(cluster, tmp_path):
+    for name in ("disk", "plain"):
+        cluster.create_disk(name, MEBIBYTE)
+    attach_disk(cluster, "host")
+    (tmp_path / "list").write_text("disk@0\nplain@0\n")
+    arguments = ("disk", "restore-many", tmp_path / "list", "--in-place")
+    lines = cluster.run(*arguments, "--json").stdout.splitlines()
+    [successor] = json.loads(lines[0])["export_names"]
+    assert cluster.get_disk_info("disk")["named_attachments"] == [{**successor, "state": "valid"}]
+    text = cluster.run(*arguments).stdout
+    assert cluster.get_disk_info("disk")["named_attachments"][0]["export_name"] in text
+
+
 def test_named_attachment_grants_the_disk_to_its_host_alone():
     def list_granted_clients():
         return sorted(grant["client"] for grant in cluster.run_json("client", "list"))
@@ -155,4 +202,9 @@ def test_named_attachment_grants_the_disk_to_its_host_alone():
                 client.write(0, b"old")
         for export_name in (name, other_name):
             cluster.run("disk", "detach", export_name)
+        assert list_granted_clients() == ["two"]
+        name = attach_disk(cluster, "one")
+        cluster.run("disk", "delete", "disk")
+        cluster.run("disk", "detach", name)
+        cluster.run("disk", "undelete", "disk")
         assert list_granted_clients() == ["two"]

@@ -24,6 +24,16 @@ def address(request, cluster):
         assert cluster.get_disk_info("disk")["owner"] == 1
 
 
+def test_libnbd_shuts_down_after_it_was_probed_while_idle(address):
+    """Each handshake probes the origin's open connections with a byte of their next reply."""
+    handles = [nbd.NBD() for _ in range(4)]
+    for index, handle in enumerate(handles):
+        handle.set_request_structured_replies(index % 2 == 0)
+        handle.connect_uri(format_uri(address, "disk"))
+    for handle in handles:
+        handle.shutdown()
+
+
 def test_qemu_img_and_nbdcopy_preserve_ext4_image(cluster, address):
     uri = format_uri(address, "disk")
     image_path = cluster.scratch_directory / "ext4.img"

@@ -34,9 +34,18 @@ class FloorCluster : public DiskCluster {
     for (size_t index = 0; index < disk_count; ++index) {
       EXPECT_OK(create_disk(get_disk_name(index)));
       EXPECT_OK(attach(index, get_disk_name(index)));
+      export_names_[index] = get_disk_name(index);
     }
     start_gateway("source");
     start_gateway("destination");
+  }
+
+  // Later guests use these.
+  void create_named_attachments() {
+    OwnerRequest::Attach request;
+    request.set_host("host");
+    for (std::string& name : export_names_)
+      name = run_admin(get_admin().attach_disk(name, request)).value().format();
   }
 
   // Replaces the gateway's process, if it has one.
@@ -77,7 +86,7 @@ class FloorCluster : public DiskCluster {
       // Unlike NbdClient::connect, a stock client does not declare that it never returns.
       nbd::OpenResult opened =
           run(runtime.call(nbd::ClientHandshake::open_export(
-                  runtime, server_name + ":10809", nullptr, {.export_name = get_disk_name(index)})))
+                  runtime, server_name + ":10809", nullptr, {.export_name = export_names_[index]})))
               .value();
       auto client = runtime.run_in_scope([&] {
         return std::make_shared<nbd::NbdClient>(std::get<nbd::OpenedExport>(std::move(opened)));
@@ -169,6 +178,7 @@ class FloorCluster : public DiskCluster {
     co_return timestamps;
   }
 
+  std::array<std::string, disk_count> export_names_;
   int last_process_id_ = 1 << 23;  // Above that of any real process.
   std::map<std::string, std::shared_ptr<MemoryOriginStore>> origin_stores_;
   std::vector<size_t> written_disk_indexes_;
@@ -278,6 +288,20 @@ TEST(FloorsTest, RefreshReadsADiskThatTheGuestHasNotReopenedYet) {
     VARVE_RETURN_IF_ERROR(cluster.write(guest, 0));
     return cluster.check_order();
   });
+}
+
+// The gateway has never seen the secret of the first session of a named attachment.
+TEST(FloorsTest, RefreshReadsANamedAttachmentThatTheGuestHasNotReopenedYet) {
+  FloorCluster cluster;
+  cluster.create_named_attachments();
+  cluster.start_gateway("source", /*keeps_origins=*/true);
+  Guest guest = cluster.start_guest("source");
+  cluster.get_node(1).set_cluster_time_offset(1h);
+  ASSERT_OK(cluster.write(guest, 1));
+  cluster.start_gateway("source", /*keeps_origins=*/true);
+  cluster.connect_guest(guest, "source", 1);
+  ASSERT_OK(cluster.write(guest, 0));
+  EXPECT_OK(cluster.check_order());
 }
 
 TEST(FloorsTest, RefreshSkipsADeletedDisk) {

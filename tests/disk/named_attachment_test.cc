@@ -203,6 +203,67 @@ TEST(NamedAttachmentAccessTest, ServesOnlyItsHost) {
           .status()));
 }
 
+TEST(NamedAttachmentAccessTest, SecretOfASessionPermitsAJoinUntilTheDetachment) {
+  NbdDiskCluster cluster(false);
+  const AttachmentName name = attach_disk(cluster, "one").value();
+  const AttachmentName other_name = attach_disk(cluster, "two", AttachMode::migration).value();
+  const exports::ExportInfo info =
+      cluster.attach(0, {.export_name = name.format()}).value().get_attachment().get_info();
+  const auto join = [&](AttachmentId id, SessionId secret_session_id) {
+    return cluster
+        .attach(0, {.resumed_disk_id = name.disk_id,
+                    .joined_attachment_id = id,
+                    .secret_session_id = secret_session_id,
+                    .resumption_secret = info.resumption_secret})
+        .status();
+  };
+  EXPECT_OK(join(name.attachment_id, info.session_id));
+  EXPECT_TRUE(absl::IsPermissionDenied(join(name.attachment_id, SessionId{})));
+  EXPECT_TRUE(absl::IsPermissionDenied(join(other_name.attachment_id, info.session_id)));
+  ASSERT_OK(detach_disk(cluster, name));
+  EXPECT_TRUE(absl::IsPermissionDenied(join(name.attachment_id, info.session_id)));
+}
+
+// Even ids are those of a former release, which have no secret.
+TEST(NamedAttachmentAccessTest, InventedIdWithoutASecretCannotRevokeIt) {
+  NbdDiskCluster cluster(false);
+  const AttachmentName name = attach_disk(cluster, "one").value();
+  ASSERT_OK(cluster.attach(0, {.export_name = name.format()}));
+  const auto resume = [&](uint64_t id) {
+    return cluster.attach(0, {.resumed_disk_id = name.disk_id, .resumed_session_id = SessionId{id}})
+        .status();
+  };
+  const uint64_t id = get_value(name.attachment_id);
+  EXPECT_OK(resume(id - 1));
+  EXPECT_THAT(get_message(resume(id + 1)), HasSubstr("is attached to host=one"));
+  EXPECT_THAT(get_message(cluster
+                              .attach(0, {.resumed_disk_id = name.disk_id,
+                                          .joined_attachment_id = AttachmentId{id + 1}})
+                              .status()),
+              HasSubstr("is attached to host=one"));
+}
+
+TEST(NamedAttachmentRecordTest, LostSessionOnATcpPortLeavesAWriterButNoRecord) {
+  NbdDiskCluster cluster(false);
+  const AttachmentName name = attach_disk(cluster, "one").value();
+  const Client client =
+      cluster.connect_stock(NbdDiskCluster::gateway_address, name.format()).value();
+  ASSERT_OK(cluster.write(*client, "old"));
+  cluster.restart_gateway();
+  cluster.run_for(10s);
+  EXPECT_THAT(cluster.get_origin_store().list_records(), testing::IsEmpty());
+  EXPECT_THAT(get_message(detach_disk(cluster, name)), HasSubstr("--force"));
+}
+
+TEST(NamedAttachmentRecordTest, DeletedDiskIsDetached) {
+  NbdDiskCluster cluster(false);
+  const AttachmentName name = attach_disk(cluster, "one").value();
+  ASSERT_OK(cluster.run_admin(cluster.get_admin().delete_disk("a", false)));
+  ASSERT_OK(cluster.create_disk("a"));
+  EXPECT_OK(detach_disk(cluster, name));
+  EXPECT_THAT(get_message(detach_disk(cluster, name)), HasSubstr("has no such attachment"));
+}
+
 TEST(AttachmentNameTest, AcceptsOnlyItsOwnFormat) {
   const AttachmentName name{"web-1", DiskId{0xab}, AttachmentId{0x180000001}};
   EXPECT_EQ(name.format(), "web-1+00000000000000ab-180000001");

@@ -2,6 +2,7 @@
 // refused in the handshake.
 
 #include "disk/nbd_disk_cluster.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 namespace {
@@ -296,6 +297,21 @@ TEST(GatewayOriginTest, HandshakeFailsUnlessItsRecordIsStored) {
   cluster.get_origin_store().set_save_status({});
   ASSERT_OK(cluster.restore_by_force());
   EXPECT_OK(cluster.connect_stock(gateway_address));
+}
+
+// One at a time, each handshake would wait for a save of its own, which takes 2 ms.
+TEST(GatewayOriginTest, HandshakesOfTheReadersOfOneStateOverlap) {
+  constexpr size_t reader_count = 500;
+  NbdDiskCluster cluster(false);
+  std::vector<Task<Result<nbd::OpenResult>>> handshakes;
+  handshakes.reserve(reader_count);
+  for (size_t index = 0; index < reader_count; ++index) {
+    handshakes.push_back(nbd::ClientHandshake::open_export(cluster.get_driver(), gateway_address,
+                                                           nullptr, {.export_name = "a@0"}));
+  }
+  const MonotonicTime start_time = cluster.get_driver().get_monotonic_time();
+  for (const auto& result : cluster.run(wait_for_all(std::move(handshakes)))) EXPECT_OK(result);
+  EXPECT_LT(cluster.get_driver().get_monotonic_time() - start_time, reader_count * 2ms);
 }
 
 TEST(GatewayOriginTest, RestoreNeedsForceUnderAWriterThatTheRestartHasCutOff) {

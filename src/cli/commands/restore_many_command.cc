@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "cli/commands/operation_client.h"
 #include "cli/commands/restore_list.h"
+#include "cli/report/attachment_output.h"
 #include "disk/catalog/operation_records.h"
 
 namespace varve::cli {
@@ -71,11 +72,17 @@ Task<Status> run_restore_many(Session& session, const RestoreManyArguments& argu
   for (int index = 0; index < result.members_size(); ++index)
     result.mutable_members(index)->set_name(restores.at(index).get_target_name());
   warn_of_unordered_members(result, session.is_json);
-  if (session.is_json) {
-    for (const disk::MemberResult& member : result.members()) print_json(convert_to_json(member));
-  } else {
-    print_line(format_operation_result(result));
+  std::string effects;
+  for (const disk::MemberResult& member : result.members()) {
+    Json value = convert_to_json(member);
+    if (member.has_named_attachment())
+      co_await add_revocation_effects(session, member.name(), value, effects);
+    if (session.is_json) print_json(value);
   }
+  if (session.is_json) co_return Status();
+  // The command that undoes the restores stays last.
+  if (!effects.empty()) print_line(effects.substr(1));
+  print_line(format_operation_result(result));
   co_return Status();
 }
 

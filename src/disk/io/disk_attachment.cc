@@ -293,10 +293,10 @@ class DiskAttachment final : public ReadingAttachment {
   ClientConfirmation confirmation_;
 };
 
-Status check_no_named_attachment(const OwnedDisk& disk) {
-  if (disk.attachments.is_attaching()) return absl::UnavailableError("the disk is being attached");
+// Fails if a write of the plain attachment id would revoke a named one.
+Status check_no_older_named_attachment(const OwnedDisk& disk, AttachmentId id) {
   for (const NamedAttachment& named : disk.record.value.named_attachments()) {
-    if (disk.attachments.is_revoked(AttachmentId{named.id()}) ||
+    if (AttachmentId{named.id()} > id || disk.attachments.is_revoked(AttachmentId{named.id()}) ||
         !is_rule_enforced("disk.named_attachment_excludes_plain_names")) {
       continue;
     }
@@ -308,13 +308,26 @@ Status check_no_named_attachment(const OwnedDisk& disk) {
   return {};
 }
 
+// rank is that of the resumed session, or the first of the joined attachment.
+Status check_secret(const OwnedDisk& disk, const exports::AttachRequest& request,
+                    SessionRank rank) {
+  // Only a former release has issued ids without a secret, so anybody can invent one.
+  if (!has_resumption_secret(make_first_rank(rank.attachment_id).session_id))
+    VARVE_RETURN_IF_ERROR(check_no_older_named_attachment(disk, rank.attachment_id));
+  if (request.resumed_session_id == SessionId{} && request.secret_session_id != SessionId{})
+    rank.session_id = request.secret_session_id;
+  return check_resumption_secret(disk.record.value, rank, request.resumption_secret);
+}
+
 // Returns the rank of the session that request opens or resumes.
 Result<SessionRank> admit_session(OwnedDisk& disk, const exports::AttachRequest& request,
                                   const JoinCheck& authorize_join) {
   const AttachmentId joined_id = request.joined_attachment_id;
   const bool is_resumption = request.resumed_session_id != SessionId{};
   if (!is_resumption && joined_id == AttachmentId{}) {
-    VARVE_RETURN_IF_ERROR(check_no_named_attachment(disk));
+    if (disk.attachments.is_attaching())
+      return absl::UnavailableError("the disk is being attached");
+    VARVE_RETURN_IF_ERROR(check_no_older_named_attachment(disk, AttachmentId{UINT64_MAX}));
     return make_first_rank(disk.attachments.allocate_id());
   }
   SessionRank rank =
@@ -328,8 +341,7 @@ Result<SessionRank> admit_session(OwnedDisk& disk, const exports::AttachRequest&
   }
   // A session that only a newer one of its attachment has fenced can still read.
   if (disk.attachments.is_revoked(rank.attachment_id)) return make_fenced_error(disk);
-  if (!authorize_join)
-    VARVE_RETURN_IF_ERROR(check_resumption_secret(record, rank, request.resumption_secret));
+  if (!authorize_join) VARVE_RETURN_IF_ERROR(check_secret(disk, request, rank));
   if (!is_resumption) rank.session_id = disk.attachments.allocate_id();
   return rank;
 }

@@ -5,6 +5,7 @@
 #include "disk/compat/fenced_direct_clients.h"
 #include "disk/server/disk_server.h"
 #include "history/history_queries.h"
+#include "meta/transaction_runner.h"
 
 namespace varve::disk {
 namespace {
@@ -93,6 +94,32 @@ Task<Result<std::optional<DiskFence>>> find_fence(DiskServer& server, std::strin
   co_return co_await read_fence(server, disk->value);
 }
 
+// No server acquires a deleted disk, and its deletion has ended every session.
+Task<Result<NamedAttachment>> detach_deleted_disk(meta::MetaStore& meta,
+                                                  exports::AttachmentName name,
+                                                  meta::OperationGuard guard) {
+  const std::string key = get_disk_key(name.disk_id);
+  std::optional<NamedAttachment> named;
+  VARVE_CO_RETURN_IF_ERROR(co_await meta::run_transaction(
+      meta, {.guard = guard}, [&](meta::Attempt& attempt) -> Task<Status> {
+        VARVE_CO_ASSIGN_OR_RETURN(auto disk, co_await attempt.read_message<DiskRecord>(key));
+        if (named && attempt.may_be_repeated() &&
+            find_named_attachment(disk.value, name.attachment_id) == nullptr) {
+          co_return Status();
+        }
+        if (!disk.value.is_deleted() || disk.value.owner_stream_id() != 0) {
+          co_return make_error(StatusCode::kUnavailable,
+                               "the deletion of '{}' waits for space to store its last writes, or "
+                               "has just been reverted; repeat the command later",
+                               name.disk_name);
+        }
+        VARVE_CO_ASSIGN_OR_RETURN(named, extract_named_attachment(disk.value, name.attachment_id));
+        attempt.put_message(key, disk.value);
+        co_return Status();
+      }));
+  co_return *std::move(named);
+}
+
 }  // namespace
 
 Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server,
@@ -112,8 +139,13 @@ Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server
 Task<Result<NamedAttachment>> remove_named_attachment(DiskServer& server,
                                                       exports::AttachmentName name, bool is_forced,
                                                       meta::OperationGuard guard) {
-  VARVE_CO_RETURN_IF_ERROR(co_await find_writable_disk(
-      server.get_context().meta, format_qualified_name(name.disk_name, get_value(name.disk_id))));
+  meta::MetaStore& meta = server.get_context().meta;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const VersionedDisk disk,
+      co_await find_live_or_deleted_disk(
+          meta, format_qualified_name(name.disk_name, get_value(name.disk_id))));
+  if (disk.value.is_deleted()) co_return co_await detach_deleted_disk(meta, name, guard);
+  if (disk.value.is_image()) co_return make_missing_attachment_error(disk.value);
   OwnerRequest request = make_owner_request(name.disk_id, guard);
   request.mutable_detach()->set_attachment_id(get_value(name.attachment_id));
   request.mutable_detach()->set_is_forced(is_forced);

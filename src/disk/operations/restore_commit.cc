@@ -138,6 +138,7 @@ class RestoreCommit {
       member.set_name(intent.disk().name());
       member.set_disk_id(intent.disk().id());
       member.set_may_be_unordered(intent.may_be_unordered());
+      member.set_has_named_attachment(!held_disks_[index].record.named_attachments().empty());
       if (!intent.is_creation())
         member.set_last_sequence(get_value(get_next(held_disks_[index].last_sequence)));
       ++index;

@@ -82,13 +82,8 @@ Task<Status> attach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Att
 Task<Status> detach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Detach request,
                          meta::OperationGuard guard, OwnerResponse& response) {
   const AttachmentId id{request.attachment_id()};
-  const std::string disk_name = disk.record.value.name();
-  if (find_named_attachment(disk.record.value, id) == nullptr) {
-    co_return make_error(StatusCode::kNotFound,
-                         "'{0}' has no such attachment: it was detached, or a restore has replaced "
-                         "it; `varve disk info {0}` lists the current ones",
-                         disk_name);
-  }
+  if (find_named_attachment(disk.record.value, id) == nullptr)
+    co_return make_missing_attachment_error(disk.record.value);
   if (!request.is_forced() && co_await keeps_writer(stream.get_state().context, [&] {
         return disk.attachments.has_writer_in(id);
       })) {
@@ -97,16 +92,7 @@ Task<Status> detach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Det
   if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
 
   DiskRecord record = disk.record.value;
-  auto& attachments = *record.mutable_named_attachments();
-  const auto entry = std::ranges::find(attachments, get_value(id), &NamedAttachment::id);
-  NamedAttachment named = *entry;
-  attachments.erase(entry);
-  // Another attachment of that host inherits the grant.
-  for (NamedAttachment& other : attachments) {
-    if (other.host() != named.host() || !named.has_made_grant()) continue;
-    other.set_has_made_grant(true);
-    named.clear_has_made_grant();
-  }
+  VARVE_CO_ASSIGN_OR_RETURN(NamedAttachment named, extract_named_attachment(record, id));
   VARVE_CO_RETURN_IF_ERROR(co_await commit_record(stream, disk, std::move(record), guard));
   if (is_rule_enforced("disk.detach_ends_sessions"))
     disk.attachments.end_sessions(id, absl::UnavailableError("the attachment has been detached"));

@@ -13,6 +13,27 @@ const NamedAttachment* find_named_attachment(const DiskRecord& record, Attachmen
   return named == record.named_attachments().end() ? nullptr : &*named;
 }
 
+Status make_missing_attachment_error(const DiskRecord& record) {
+  return make_error(StatusCode::kNotFound,
+                    "'{0}' has no such attachment: it was detached, or a restore has replaced it; "
+                    "`varve disk info {0}` lists the current ones",
+                    record.name());
+}
+
+Result<NamedAttachment> extract_named_attachment(DiskRecord& record, AttachmentId id) {
+  auto& attachments = *record.mutable_named_attachments();
+  const auto entry = std::ranges::find(attachments, get_value(id), &NamedAttachment::id);
+  if (entry == attachments.end()) return make_missing_attachment_error(record);
+  NamedAttachment named = *entry;
+  attachments.erase(entry);
+  for (NamedAttachment& other : attachments) {
+    if (other.host() != named.host() || !named.has_made_grant()) continue;
+    other.set_has_made_grant(true);
+    named.clear_has_made_grant();
+  }
+  return named;
+}
+
 uint64_t derive_resumption_secret(const DiskRecord& record, SessionRank rank) {
   if (!rank.is_joined() && !has_resumption_secret(rank.session_id)) return 0;
   const bool is_named = find_named_attachment(record, rank.attachment_id) != nullptr;

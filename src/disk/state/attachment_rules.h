@@ -23,9 +23,12 @@ inline SessionRank make_first_rank(AttachmentId id) { return {id, SessionId{get_
 
 // Returns null unless `disk attach` has created id, and it has not been detached.
 const NamedAttachment* find_named_attachment(const DiskRecord& record, AttachmentId id);
+Status make_missing_attachment_error(const DiskRecord& record);
+// Removes the named attachment id from record. Another one of its host inherits its grant.
+Result<NamedAttachment> extract_named_attachment(DiskRecord& record, AttachmentId id);
 
-// Every owner of the disk derives the same value. The secret of an attachment's first rank also
-// permits a join. A detachment invalidates the secrets of a named attachment.
+// Every owner of the disk derives the same value. The secret of any session also permits a join of
+// its attachment. A detachment invalidates the secrets of a named attachment.
 uint64_t derive_resumption_secret(const DiskRecord& record, SessionRank rank);
 Status check_resumption_secret(const DiskRecord& record, SessionRank rank, uint64_t secret);
 
