@@ -49,6 +49,7 @@ Generated by `scripts/index-journal`.
 | [A pipe as the log ends or stalls the gateway (open for the stall)](bugs/gateway-log-pipe.md) | 2027-01-09 | fixed |
 | [A plaintext gateway served the disks of another cluster](bugs/gateway-serves-other-cluster.md) | 2027-01-09 | fixed |
 | [A gateway took the clients of another that had the same path in another mount namespace](bugs/gateways-share-keeper.md) | 2027-01-09 | fixed |
+| [A handshake that times out hides its cause](bugs/handshake-timeout-hides-its-cause.md) | 2027-01-10 | fixed |
 | [A gateway's restart during a detachment left the disk needing `--force`](bugs/interrupted-detachment-needs-force.md) | 2027-01-09 | fixed |
 | [A gateway could not join an attachment whose first session it had not seen](bugs/join-needs-first-secret.md) | 2027-01-10 | fixed |
 | [A gateway kill during the first write let a second writer overwrite a restore](bugs/kill-during-exchange-drops-fence.md) | 2027-01-09 | fixed |

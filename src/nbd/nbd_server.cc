@@ -236,7 +236,8 @@ class NbdServer::Worker {
       Result<Route> route =
           co_await run_with_timeout(deadline - now, find_route(handshake, request));
       if (!is_transient_error(route.status()) || choice.extension) co_return route;
-      last_error = route.status();
+      // The error of an attempt that the deadline has ended names no cause.
+      if (thread_.runtime.get_monotonic_time() < deadline) last_error = route.status();
       co_await sleep_for(retry_delay);
     }
     co_return make_error(StatusCode::kUnavailable, "export={} is unavailable after {} ms: {}",

@@ -98,6 +98,13 @@ TEST_F(PartialFaultTest, GatewayResumesAtItsOwnerWhileOtherNodesWaitForEtcd) {
   EXPECT_OK(write_byte(*client, 1500ms));
 }
 
+TEST_F(PartialFaultTest, HandshakeThatTimesOutNamesTheErrorOfItsLastCompleteAttempt) {
+  cluster_.get_exports().isolated_nodes = {1};
+  cluster_.get_exports().isolated_attach_delay = 25s;
+  EXPECT_THAT(cluster_.try_connect(NbdCluster::get_address(1), "disk").status().ToString(),
+              testing::HasSubstr("etcd is unreachable"));
+}
+
 // At some latencies the search and the hedge would both reach the owner, and the later resumption
 // would close the connection of the earlier.
 TEST_F(PartialFaultTest, GatewayResumesOnceAtAnyLatency) {
