@@ -54,3 +54,4 @@ Only a cut of the controller's own connections lost it. Such a node now stays do
 - A node whose control port is blocked is down and later lost, as before, but keeps its disks, and the status does not name the port.
 - The NBD port is only connected to, so a rule that drops large packets on that port alone is not detected.
 - A check needs two observers. At most two nodes, or a sixteenth of all, count as blocked.
+- An owner whose link loses 10% of all packets at random passes the check, and is not found slow either. After 15 s its disks still had less than half their rate in 5 of 8 runs, and in 6 of 8 before this change.
