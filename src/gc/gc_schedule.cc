@@ -84,6 +84,13 @@ bool may_free_more_space(const GcSummary& cycle) {
          cycle.deleted_bytes() > live_bytes / live_bytes_per_negligible_byte;
 }
 
+// The first cycle keeps the stripes that the last puts have used. History that expires while
+// writes may wait is worth waiting for too.
+Duration get_shortage_timeout(const GcScheduleOptions& options) {
+  constexpr Duration min_timeout = 2s, max_awaited_retention = 1min;
+  return min_timeout + (options.retention < max_awaited_retention ? options.retention : Duration());
+}
+
 Duration get_estimate_interval(const GcScheduleOptions& options) {
   return std::clamp(options.retention / estimates_per_retention, options.min_interval,
                     options.max_interval);

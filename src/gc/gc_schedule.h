@@ -40,6 +40,8 @@ std::string_view find_immediate_reason(const GcScheduleOptions& options, const G
 
 // False if the cycle ran to its end, freed a negligible share of the bytes, and left nodes full.
 bool may_free_more_space(const GcSummary& cycle);
+// How long cycles that free nothing are repeated while writes wait for space.
+Duration get_shortage_timeout(const GcScheduleOptions& options);
 
 Duration get_estimate_interval(const GcScheduleOptions& options);
 // Returns the objects that a cycle is expected to free, counting each once.

@@ -60,7 +60,12 @@ bool GcScheduler::lacks_space() const {
 
 // The key exists before the nodes are full, so that no write fails while this loop reacts.
 Task<Status> GcScheduler::publish_space_expectation() {
-  if (!lacks_space()) is_garbage_exhausted_ = false;
+  if (!lacks_space()) {
+    shortage_time_.reset();
+    is_garbage_exhausted_ = false;
+  } else if (!shortage_time_) {
+    shortage_time_ = context_.runtime.get_monotonic_time();
+  }
   const bool is_expected = options_.is_automatic && !is_garbage_exhausted_;
   if (is_expected == placement_.may_collection_free_space()) co_return Status();
   const auto update_key = [&](meta::Attempt& attempt) -> Task<Status> {
@@ -91,12 +96,17 @@ Task<Status> GcScheduler::run_due_cycles() {
   }
   if (!reason.empty()) spdlog::info("gc cycle is due reason={}", reason);
   // The marks of an earlier cycle keep what has become garbage since.
-  const bool begins_without_space = !record.has_open_cycle() && lacks_space();
+  const bool is_conclusive =
+      !record.has_open_cycle() && shortage_time_ &&
+      context_.runtime.get_monotonic_time() >= *shortage_time_ + get_shortage_timeout(options_);
   const auto result =
       co_await coordinator_.run_cycles(requests_, !reason.empty(), reason == narrowing_reason);
   has_cycle_ended_early_ = result.ok() && result->last_summary().has_ended_early();
-  if (result.ok() && begins_without_space)
-    is_garbage_exhausted_ |= !may_free_more_space(result->last_summary());
+  if (result.ok() && may_free_more_space(result->last_summary())) {
+    shortage_time_.reset();
+  } else if (result.ok() && is_conclusive) {
+    is_garbage_exhausted_ = true;
+  }
   co_return result.status();
 }
 

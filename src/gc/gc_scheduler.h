@@ -29,7 +29,9 @@ class GcScheduler {
   GcSummary initial_summary_;
   MonotonicTime next_estimate_time_ = MonotonicTime::min();
   bool has_cycle_ended_early_ = false;
-  // A whole cycle has not helped since clients ran out of space.
+  // While clients lack space: since when, or the end of the last cycle that has helped.
+  std::optional<MonotonicTime> shortage_time_;
+  // Cycles have not helped for get_shortage_timeout after shortage_time_.
   bool is_garbage_exhausted_ = false;
   store::PlacementView placement_{context_.meta};
   meta::PrefixWatcher request_watcher_;

@@ -1,0 +1,46 @@
+#include "gc/gc_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::gc {
+namespace {
+
+// Fills a cluster without garbage, and returns how long writes would wait for collection.
+Duration measure_wait_for_space(Duration retention) {
+  GcOptions options = GcCluster::get_test_options();
+  options.schedule.retention = retention;
+  GcCluster cluster(1, options);
+  const auto is_space_expected = [&] {
+    return cluster.get_etcd().get_store().get(store::expected_space_key).exists();
+  };
+  for (int count = 0; count < 3; ++count) cluster.add_full_disk(2000);
+  EXPECT_OK(cluster.run_cycle());
+  cluster.start_controller();
+  cluster.run_for(10s);
+  EXPECT_TRUE(is_space_expected());
+  for (const NodeId id : cluster.get_store_ids()) {
+    simulator::SimulatedDisk& device = cluster.get_store_host(id).get_disk();
+    device.get_options().capacity_bytes = device.get_used_bytes() + 16 * kibibyte;
+  }
+  Duration wait_time{};
+  for (; is_space_expected() && wait_time < 2min; wait_time += 1s) cluster.run_for(1s);
+  for (const NodeId id : cluster.get_store_ids())
+    EXPECT_TRUE(cluster.find_store(id)->get_usage().is_full);
+  for (const NodeId id : cluster.get_store_ids())
+    cluster.get_store_host(id).get_disk().get_options().capacity_bytes = gibibyte;
+  cluster.run_for(20s);
+  EXPECT_TRUE(is_space_expected());
+  return wait_time;
+}
+
+TEST(GcSchedulerTest, WritesWaitUntilAShortRetentionHasPassed) {
+  const Duration wait_time = measure_wait_for_space(30s);
+  EXPECT_GT(wait_time / 1s, 30);
+  EXPECT_LT(wait_time / 1s, 50);
+}
+
+TEST(GcSchedulerTest, WritesDoNotWaitForALongRetention) {
+  EXPECT_LT(measure_wait_for_space(72h) / 1s, 20);
+}
+
+}  // namespace
+}  // namespace varve::gc
