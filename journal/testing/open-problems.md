@@ -12,6 +12,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 - In the [benchmark](../bench/measurements/cost-of-the-fixes.md), the p99 of a load with 30% reads is two to four times that of 6a6ba3d, and varies widely.
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
+- A gateway [ended without a message](measurements/check-of-attachments.md#a-gateway-that-ended-without-a-message) once, just after a pause.
 - A node stayed down once after its restart during a replacement of etcd's authority. Its log was not kept.
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
 - During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded` for up to 100 s, since the older controller starts no check. Three removals and repeated losses of two nodes suffice.

@@ -8,10 +8,10 @@ A model that wrote none of the code read it, and then used it with QEMU 7.2, `qe
 
 | run | result |
 |---|---|
-| Six QEMUs with two disks each: plain and named, on a Unix socket, a gateway's TCP port and a node. They migrate, abort migrations, restart, are killed, and have their disks or group restored by force. Meanwhile gateways, keepers, nodes and etcd are killed or paused, and disks move. Reads are checked against the acknowledged writes. Seed 1 ran for 150 s before the fixes, and seed 3 for 200 s after them. | 39,000 writes, 75 migrations and 130 forced restores. No fenced write succeeded, no read was wrong, and no running VM failed. |
-| The same with seed 2 | It stopped after 140 s, because [a gateway had ended](#a-gateway-that-ended-without-a-message). |
+| Six QEMUs with two disks each: plain and named, on a Unix socket, a gateway's TCP port and a node. They migrate, abort migrations, restart, are killed, and have their disks or group restored by force. Meanwhile gateways, keepers, nodes and etcd are killed or paused, and disks move. Reads are checked against the acknowledged writes. Seed 1 ran for 150 s before the fixes, and seeds 2 to 5 for about 200 s each after them. | 97,000 writes, 205 migrations and 327 forced restores. No fenced write succeeded, no read was wrong, and no running VM failed. |
+| The first run of seed 2, which those figures omit | It stopped after 140 s, because [a gateway had ended](#a-gateway-that-ended-without-a-message). |
 | fio with verification through `qemu-storage-daemon`, while the owner, the gateway and the keeper are killed | No error, with a plain name and with a named attachment. |
-| A rolling upgrade from de1f7e8 under fio and twelve QEMUs, with readers, lost connections and a migration that spans it | No running client failed, a fenced one stayed fenced, and no record remained. |
+| A rolling upgrade from de1f7e8 under fio and a dozen QEMUs, with readers, lost connections and a migration that spans it | No running client failed, a fenced one stayed fenced, and no record remained. |
 | Migration there and back with two TLS credentials | As documented: after a lost connection, the way back needs `disk unblock`. |
 | `group restore --time` after a gateway's restart, the loss of its keeper, and a migration, with one disk 0.95 s ahead | Plain names kept the write order. [Named attachments did not](../../gateway/bugs/join-needs-first-secret.md). |
 | 15 invocations of stock tools, on four routes, with and without `--shared` | [`nbdcopy` failed](../../gateway/bugs/probed-libnbd-fails-at-shutdown.md) on one route. |
@@ -49,3 +49,5 @@ These remain weaker:
 
 In seed 2, a gateway on a TCP port was paused for about 2 s while its QEMU migrated away and its named attachments were detached. It then refused connections, and its process was gone.
 Its log has no message, the kernel's has no fault, and the harness did not keep its exit status. The cause is unknown.
+It did not recur in 72 rounds of just that sequence, in a second run of the seed, or in two runs with 90 pauses of gateways.
+A stack overflow would end it like that, since the crash handler has no stack of its own. So would a signal from outside: that run was in the background, and the shell that had started it ended at about that time.
