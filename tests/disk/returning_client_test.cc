@@ -175,12 +175,12 @@ TEST_P(ReturningClientTest, ItsRankOutlastsATakeoverAndAFold) {
 }
 
 TEST_P(ReturningClientTest, SessionsOfOneAttachmentNeverAlternate) {
-  expect_rule_is_necessary("disk.fence_orders_sessions", "wrote last", []() -> Status {
+  const auto write_alternately = [](bool has_older_client_written) -> Status {
     NbdDiskCluster cluster(false);
     VARVE_RETURN_IF_ERROR(write_and_lose_connection(cluster));
     VARVE_ASSIGN_OR_RETURN(const Client older_client, cluster.connect_stock(GetParam()));
     VARVE_ASSIGN_OR_RETURN(const Client newer_client, cluster.connect_stock(GetParam()));
-    VARVE_RETURN_IF_ERROR(cluster.write(*older_client, "one"));
+    if (has_older_client_written) VARVE_RETURN_IF_ERROR(cluster.write(*older_client, "one"));
     VARVE_RETURN_IF_ERROR(cluster.write(*newer_client, "new"));
     if (uses_gateway()) {
       VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
@@ -191,6 +191,11 @@ TEST_P(ReturningClientTest, SessionsOfOneAttachmentNeverAlternate) {
     // Its attachment is valid, so it can still read.
     VARVE_ASSIGN_OR_RETURN(const std::string text, cluster.read(*older_client, 3));
     return text == "new" ? Status() : absl::DataLossError(text);
+  };
+  // Without the rule, nbd.check_last_request_number still stops a resumed session that has written.
+  expect_rule_is_necessary("disk.fence_orders_sessions", "wrote last", [&]() -> Status {
+    VARVE_RETURN_IF_ERROR(write_alternately(false));
+    return write_alternately(true);
   });
 }
 

@@ -62,13 +62,14 @@ TEST(AcceptedDamageTest, GarbageOfOtherDisksIsCollected) {
 }
 
 TEST(AcceptedDamageTest, CheckpointKeepsTheBlocksOfAMissingChunk) {
-  expect_rule_is_necessary("gc.damaged_disk_keeps_all_layers", "no object has", [] {
+  expect_rule_is_necessary("gc.damaged_disk_keeps_all_layers", "blocks: .*no store node has", [] {
     DamagedCluster cluster;
     cluster.lose_first_chunk(0);
     cluster.run_cycle().IgnoreError();
     VARVE_RETURN_IF_ERROR(cluster.accept_damage("heads/0"));
     for (int count = 0; count < 2; ++count) VARVE_RETURN_IF_ERROR(cluster.run_cycle());
-    return cluster.read_latest_blocks(0);
+    const Status status = cluster.read_latest_blocks(0);
+    return status.ok() ? status : make_error(status.code(), "reading the blocks: {}", status);
   });
 }
 

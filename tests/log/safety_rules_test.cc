@@ -155,12 +155,17 @@ TEST(LogSafetyRuleTest, SealsAllButTwoMembers) {
 
 TEST(LogSafetyRuleTest, SyncsBeforeRespondingToSeal) {
   expect_rule_is_necessary("log.sync_before_seal_reply", "is below acknowledged_count", [] {
-    TestStream stream;
+    // A reply to a heartbeat or to a further append would fence the writer before the syncs end.
+    TestStream stream(5, {.lease_period = 10s});
     for (size_t index = 0; index < 3; ++index) {
       stream.get_member_host(index).get_disk().get_options().latency = {50ms, 50ms};
     }
+    stream.block_writer_from_etcd();
     stream.append_entry();
-    return check_recovery_against_running_writer(stream);
+    stream.get_cluster().run_for(5ms);
+    VARVE_ASSIGN_OR_RETURN(const RecoveredRange range, stream.recover());
+    VARVE_RETURN_IF_ERROR(require(stream.wait_until_acknowledged(2s), "entry 1 is unacknowledged"));
+    return stream.check_range(range);
   });
 }
 

@@ -109,12 +109,13 @@ TEST_F(ClientFloorTest, RefreshWaitsForAnUnavailableDiskUntilItsSessionEnds) {
 
 TEST_F(ClientFloorTest, RefreshIncludesSessionsThatAreResumedLater) {
   expect_rule_is_necessary("gateway.refresh_waits_for_recovery", "too low", [&]() -> Status {
-    floors_.set_recovering(true);
-    TestSession writer(floors_, "guest");
+    ClientFloors floors;  // floors_ would retain the floor of the run with the rule.
+    floors.set_recovering(true);
+    TestSession writer(floors, "guest");
     writer.start_first_write();
     simulator_.run_for(1s);
-    const TestSession resumed(floors_, "guest", WallTime(5s));
-    floors_.set_recovering(false);
+    const TestSession resumed(floors, "guest", WallTime(5s));
+    floors.set_recovering(false);
     simulator_.run_for(1s);
     return writer.write_floor == WallTime(5s) ? Status()
                                               : absl::DataLossError("the floor is too low");
