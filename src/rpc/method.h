@@ -8,7 +8,7 @@ namespace varve::rpc {
 // rpc 0x00xx, meta 0x01xx, log 0x02xx, store 0x03xx, disk 0x04xx, gc 0x05xx, control 0x06xx.
 enum class Method : uint16_t {};
 
-// Every RpcServer responds to this with an empty body.
+// Every RpcServer responds to this with the request's body, or with none if that exceeds 16 KiB.
 inline constexpr Method ping_method{0x0001};
 // The first request of a node's connection, with its cluster id as the body. A server of another
 // cluster refuses it and closes the connection, before it reads any other request.

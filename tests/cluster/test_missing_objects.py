@@ -85,6 +85,9 @@ def test_collection_resumes_once_the_damage_is_accepted(start_cluster):
     result = cluster.run("disk", "accept-damage", "damaged", "--yes", check=False)
     assert result.returncode == 1 and "found no page missing" in result.stderr
     damage_chunks(cluster)
+    for node in cluster.nodes.values():  # A node that has cached the chunk could still walk it.
+        node.kill()
+    cluster.start()
     intact_data = write_disk(cluster, address, "intact")
     write_disk(cluster, address, "garbage")
     cluster.run("disk", "delete", "garbage", "--force")
