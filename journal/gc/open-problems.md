@@ -9,7 +9,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - `cluster gc` on nearly full nodes can end early after a restart. It warns, but the next cycle is not thorough.
 - A thread without writes between two outages of nodes with space does not wait in the second.
 - No Spin model covers the marks of a stripe's former holders. A simulator test does.
-- `GcRestartTest` [exceeds its limit of peak bytes](bugs/interrupted-mark-tasks-ran-last.md) by 0.3% with seed 59, one of 80. The seeds of CI pass, but depend on the exact schedule.
+- `GcRestartTest` [depends on the exact schedule](bugs/interrupted-mark-tasks-ran-last.md). Of 80 seeds on commit 2828d2f, one took 2.02 times the undisturbed cycle (limit 2), and one stored 1.52 times a low baseline sample (limit 1.5).
 - A sweep checks at most 1 M duplicate locators. Obsolete ones beyond that stay until later cycles, a scrub, or the death of their blocks, and a scrub counts a superseded one that it completes as restored.
 - Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](../store/measurements/space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
   While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.

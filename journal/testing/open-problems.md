@@ -27,7 +27,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 ## Suspected from reading
 
 - On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space.
-- Nodes of an older release ignore the claims of changes, incarnations, cluster ids and the loss count, so those fixes hold only after the upgrade.
 - A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout.
 - Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.
@@ -37,7 +36,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - A device that keeps reporting damage after three losses starts a check of references with each report.
 - An import of a file on tmpfs misses mapped writes that are all undone before it ends. Elsewhere it can miss a writer whose last page faults fall in one clock tick around its sync.
 - A TCP gateway that restarts in a new network namespace leaves the pins of its former readers.
-- Nodes of 0.1.0 read grants from any etcd member, so a lagging one could fail a returning reader for good.
 - A lost table of heads that no disk uses keeps the health `degraded` until its stream folds again or ends.
 - A corrupt `probe` on a device that is too full for `fallback_probe` still stops the start.
 - The import of a block device misses writes by other hosts, beneath the device, and on devices without statistics.
