@@ -115,7 +115,8 @@ void PartitionAdmission::release_partition(PartitionIndex partition) {
 
 void PartitionAdmission::set_synchronized_version(PartitionIndex partition, TableVersion version) {
   // The repair may have skipped a damaged copy, so etcd must not have its end without that loss.
-  report_losses(store_.take_loss_report());
+  if (is_rule_enforced("store.release_follows_loss_report"))
+    report_losses(store_.take_loss_report());
   InventoryEntry& inventory_entry = inventory_.at(partition);
   // A node that has lost its own copies has not repaired the earlier losses. The next table must
   // see that repair as incomplete, or lost_copy_count would restart at one.
