@@ -75,8 +75,14 @@ Task<Result<GcTaskResponse>> run_mark_task(meta::NodeContext context, store::Obj
 
   // A successor of the coordinator does not repeat a task whose end markers the nodes have, so only
   // these records tell it of the restored layers.
-  const Status status = co_await save_work(context.meta, GcEpoch{request.epoch()}, std::move(work));
-  if (is_rule_enforced("gc.findings_precede_end_markers")) VARVE_CO_RETURN_IF_ERROR(status);
+  Task<Status> save = save_work(context.meta, GcEpoch{request.epoch()}, std::move(work));
+  TaskGroup unawaited_tasks;
+  if (is_rule_enforced("gc.findings_precede_end_markers")) {
+    VARVE_CO_RETURN_IF_ERROR(co_await save);
+  } else {
+    const auto ignore_error = [](Task<Status> task) -> Task<> { (co_await task).IgnoreError(); };
+    unawaited_tasks.spawn(ignore_error(std::move(save)));
+  }
   if (!response.errors().empty()) co_return response;
   response = co_await sender.finish();
   get_counter("varve_gc_marks_total", "Object references found by this node's walks")

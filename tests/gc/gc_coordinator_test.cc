@@ -327,16 +327,19 @@ TEST(GcFindingsTest, AreSavedBeforeTheEndMarkers) {
   expect_rule_is_necessary("gc.findings_precede_end_markers", "no store node has", []() -> Status {
     GcCluster cluster;
     VARVE_RETURN_IF_ERROR(add_restored_disk(cluster));
-    bool has_failed = false;
+    // The worker resends its commit, so every copy is lost for longer than a cycle takes.
+    std::optional<Duration> fault_end_time;
     cluster.get_etcd().set_commit_hook(
         [&](const simulator::Host& host, const meta::Transaction& sent) {
           const bool is_finding = &host != &cluster.get_client_host() &&
                                   sent.comparisons.front().key.starts_with("gc/work/");
-          return is_finding && !std::exchange(has_failed, true) ? simulator::CommitFault::hold
-                                                                : simulator::CommitFault::none;
+          if (is_finding && !fault_end_time) fault_end_time = cluster.get_time() + 20s;
+          return is_finding && cluster.get_time() < fault_end_time
+                     ? simulator::CommitFault::lose_request
+                     : simulator::CommitFault::none;
         });
     VARVE_RETURN_IF_ERROR(cluster.run_cycle());
-    EXPECT_TRUE(has_failed);
+    EXPECT_TRUE(fault_end_time.has_value());
     cluster.get_etcd().set_commit_hook({});
     return cluster.verify_all_disks();
   });
