@@ -120,13 +120,15 @@ Status collect_without_fragments(std::initializer_list<FragmentIndex> indexes) {
 }
 
 TEST(StripeRulesTest, ManifestSurvivesTheLossOfTwoDataFragments) {
-  expect_rule_is_necessary("stripe.missing_manifest_is_decoded", "lacks redundancy",
-                           [] { return collect_without_fragments({0, 1}); });
+  expect_rule_is_necessary("stripe.missing_manifest_is_decoded", "lacks redundancy", [] {
+    return collect_without_fragments({0, 1});
+  });
 }
 
 TEST(StripeRulesTest, LostBlocksDoNotPreventCopyingTheRestOfTheirStripe) {
-  expect_rule_is_necessary("stripe.lost_blocks_are_not_copied", "lacks redundancy",
-                           [] { return collect_without_fragments({1, 2, 3}); });
+  expect_rule_is_necessary("stripe.lost_blocks_are_not_copied", "lacks redundancy", [] {
+    return collect_without_fragments({1, 2, 3});
+  });
 }
 
 TEST(StripeRulesTest, PutDoesNotRelyOnAnUndecodableStripe) {
@@ -467,12 +469,14 @@ TEST(StripeRulesTest, BlocksSurviveTheLossOfADomainThatHasAllNodesButOne) {
         const uint32_t single_domain_count = cluster.read_status().single_domain_partition_count;
         VARVE_RETURN_IF_ERROR(cluster.run_cycle(blocks));
         VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-        EXPECT_EQ(cluster.read_status().single_domain_partition_count, 0);
+        const uint32_t remaining_count = cluster.read_status().single_domain_partition_count;
         const auto new_blocks = cluster.create_objects(30);
         VARVE_RETURN_IF_ERROR(cluster.put(new_blocks));
         for (const NodeId id : first_domain_ids) cluster.get_store_host(id).kill();
         VARVE_RETURN_IF_ERROR(cluster.read_and_compare(new_blocks));
+        // Without the rule the groups stay in one domain, and the status reports that.
         EXPECT_GT(single_domain_count, 0);
+        EXPECT_EQ(remaining_count, 0);
         return cluster.read_and_compare(blocks);
       });
 }
