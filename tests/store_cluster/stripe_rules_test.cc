@@ -219,7 +219,10 @@ TEST(StripeRulesTest, RetirementByAnotherCollectorPermitsNoDrop) {
                                       retire_fragments_method, keys, CollectorId{1}));
     VARVE_RETURN_IF_ERROR(responses.at(member.get_id()));
     cluster.get_network().unblock_all();
-    return cluster.wait_until_repaired();
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+    // The rollback ends the client's put session at its next recording. If that were the recording
+    // of the survivors, the first collector would send no drop.
+    return cluster.put(cluster.create_objects(1), epoch);
   };
   expect_rule_is_necessary("stripe.drop_requires_own_retirement", "lacks redundancy", [&] {
     return collect_during_revival(Breakpoint::Position::after_retirement, revive_blocks);
