@@ -33,6 +33,10 @@ class DeadStripeCluster : public StripeCluster {
     for (const NodeId id : members) std::erase(spare_ids, id);
     if (has_separate_owners) set_owners(blocks[0], {spare_ids[0], spare_ids[1], spare_ids[2]});
     run_for(61s);
+    begin_saved_epoch();
+  }
+
+  void begin_saved_epoch() {
     epoch = begin_epoch();
     // A node that has not saved the epoch counts everything as marked after a restart.
     for (const NodeId id : members)
@@ -261,6 +265,11 @@ TEST(StripeMarkRulesTest, RetirementFindsMarksOfMembersThatLackedTheirFragments)
 Status collect_during_handoff(size_t blocked_count) {
   DeadStripeCluster cluster(/*has_separate_owners=*/false);
   simulator::SimulatedNetwork& network = cluster.get_network();
+  // A block of a used stripe counts as live while it has a locator. Without the sweep, the stripe
+  // would be a victim only if the new owners lacked enough of the locators.
+  cluster.collect_garbage(cluster.epoch, cluster.blocks);
+  // After a restart in the same epoch, a fragment that compaction has moved would count as marked.
+  cluster.begin_saved_epoch();
   const Snapshot snapshot = cluster.take_snapshot(cluster.members[0]);
   VARVE_RETURN_IF_ERROR(cluster.put(cluster.blocks, cluster.epoch));
   const auto former_ids = std::span(cluster.members).subspan(1);
