@@ -120,15 +120,13 @@ Status collect_without_fragments(std::initializer_list<FragmentIndex> indexes) {
 }
 
 TEST(StripeRulesTest, ManifestSurvivesTheLossOfTwoDataFragments) {
-  expect_rule_is_necessary("stripe.missing_manifest_is_decoded", "lacks redundancy", [] {
-    return collect_without_fragments({0, 1});
-  });
+  expect_rule_is_necessary("stripe.missing_manifest_is_decoded", "lacks redundancy",
+                           [] { return collect_without_fragments({0, 1}); });
 }
 
 TEST(StripeRulesTest, LostBlocksDoNotPreventCopyingTheRestOfTheirStripe) {
-  expect_rule_is_necessary("stripe.lost_blocks_are_not_copied", "lacks redundancy", [] {
-    return collect_without_fragments({1, 2, 3});
-  });
+  expect_rule_is_necessary("stripe.lost_blocks_are_not_copied", "lacks redundancy",
+                           [] { return collect_without_fragments({1, 2, 3}); });
 }
 
 TEST(StripeRulesTest, PutDoesNotRelyOnAnUndecodableStripe) {
