@@ -22,6 +22,9 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - A node that was slow or restarted gets disks back only when another has 1.4 times the mean load, and a slow one is the last choice for 5 minutes.
 - The controller's election and the etcd client do not use `PeerHealth`.
 
-## Tests that were loosened
+## Tests that depend on their schedule, or became weaker
 
-- `SlowFoldTest.FoldCompletesAlthoughItsPutsTakeOverFiveSeconds` waits for 10 simulated minutes instead of 5, which 2 of 12 seeds need. The cause is unknown. Restore the limit once requests fail only for lack of progress.
+- `SlowFoldTest.FoldCompletesAlthoughItsPutsTakeOverFiveSeconds` needed 5 to 10 simulated minutes in 2 of 12 seeds, against its limit of 5. The cause is unknown. The limit was doubled for a while, and is restored; the committed seed passes.
+- `FloorsTest.EveryCutIsAPrefixDespiteSkewsMigrationsTakeoversAndGatewayRestarts` lets its failed node return after 2 s, and asserts no takeover.
+- `DeadStripeIsDroppedWhileNodesAreDownInTurn` stops the leader last, and passes 17 of 20 seeds. No test checks that exactly three nodes with left-out devices are needed.
+- The tests of `test_attachment_upgrade.py` run only with `VARVE_PREVIOUS_BINARY`, which CI does not set.

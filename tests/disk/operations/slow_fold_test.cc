@@ -93,7 +93,7 @@ TEST(SlowFoldTest, FoldCompletesAlthoughItsPutsTakeOverFiveSeconds) {
     cluster.get_host(index).get_disk().get_options().latency = {6s, 6s};
   }
   cluster.fold_disk("a").IgnoreError();
-  cluster.run_for(10min);
+  cluster.run_for(5min);
   const DiskServerStatus status =
       cluster.run(cluster.get_node(0).call(cluster.get_service(0).get_status()));
   EXPECT_EQ(status.unfolded_bytes, 0) << testing::PrintToString(status.wait_reasons);
