@@ -1,9 +1,9 @@
 # Independent check of cluster version 3
 
-Date: 2027-01-10. Commit: 1109929. Status: recorded.
+Date: 2027-01-10. Commit: f0c25e1. Status: recorded.
 
 A model that wrote none of the code recorded what clients of real processes sent and received under faults, and checked the records against [the guarantees](../../../docs/guarantees.md).
-No run lost an acknowledged write, returned wrong bytes or applied a fenced write. Three runs failed other checks, which are [explained below](#failed-runs).
+It found no lost write, no wrong bytes and no applied write of a fenced client. Six runs failed, which is [explained below](#failed-runs).
 
 ## Promises and checks
 
@@ -25,13 +25,13 @@ No run lost an acknowledged write, returned wrong bytes or applied a fenced writ
 | A change is applied at most once, and not after a definite error. | Commands are matched with the log and the audit log. |
 
 The faults were kills, pauses, partitions, resets and packet loss of nodes, gateways and etcd members, wipes, rollbacks and drains, up to three at a time. Moves, collection and scrubs ran throughout.
-The recorder is not in the repository. Each run also planted 23 kinds of violations in its own record, and the checker rejected all of them from run 3 on.
+The recorder is not in the repository. Each run also planted 23 kinds of violations in its own record, and the checker rejected all of them, except in runs 1, 2 and 15.
 
 ## Runs
 
 The data was on tmpfs. The runs shared four cores with compilers, at a load of 40 to 230 on 32, so their durations say nothing about the product.
 "Default" is five nodes with three copies and no TLS. "Secured" is six nodes with stripes and TLS.
-Runs 3, 5, 6, 12 and 13 kept the retention of 72 h, and the others had 40 s. From run 4 on, a cache of 16 MiB made reads reach the store.
+Runs 3, 5, 6 and 12 to 14 kept the retention of 72 h, and the others had 40 s. From run 4 on, except in run 14, a cache of 16 MiB made reads reach the store.
 
 | run | commit | seed | cluster | emphasis | faults | acknowledged writes | result |
 |---|---|---|---|---|---|---|---|
@@ -48,6 +48,9 @@ Runs 3, 5, 6, 12 and 13 kept the retention of 72 h, and the others had 40 s. Fro
 | 11 | 841b18b | 228706161 | TLS | VMs over TCP, killed keepers | 47 | 14,243 | pass |
 | 12 | 6969d76 | 1226777158 | default | as run 5, alone | 9 | 120,160 | **a scrub restored 10 copies**; the data is right |
 | 13 | df38c19 | 283317191 | secured | as run 6, at a lower rate | 5 | 44,467 | pass |
+| 14 | f0c25e1 | 204312614 | default | all faults | 29 | 53,476 | pass |
+| 15 | f0c25e1 | 790687016 | secured | all faults | 22 | 37,819 | **the recorder missed the end of the logs** |
+| 16 | f0c25e1 | 3123350767 | secured | all faults | 30 | 46,985 | pass |
 
 `bench/fault_run --upgrade-from` with the binary of de1f7e8:
 
@@ -66,6 +69,10 @@ Later runs measured that their nodes got at most 1.5 cores in total, and runs 12
 
 **Run 12.** With no client left and the health `ok`, a scrub restored 10 copies of objects of under 1 KiB. All came from the two nodes that had been refilled during the last two collection cycles.
 No object was missing, and the next scrub restored nothing. That fits garbage which the other holders had swept, and which [the scrub's count includes](../../../docs/cli.md#status-and-lists). The record cannot prove that the objects were garbage.
+
+**Run 15** reported 2,484 acknowledged writes as absent, and wrong reads. The recorder did not know the state `not_started` of `operation show`, and polled it for 200 s.
+It therefore read the last seconds of each log 110 s after the load, when the retention of 40 s had expired them. On the four disks that were examined, every absent write followed the last collected entry,
+and with those writes appended, all reads and the final contents matched. The other disks were not examined. Run 16 repeats the run with a recorder that keeps collecting the logs.
 
 ## Not checked
 
