@@ -24,6 +24,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [A gateway that is upgraded early waits for version 3](bugs/early-gateway-waits-for-version-3.md) | 2027-01-10 | open |
 | [More than 256 disconnects from a shared disk later fenced its running VM](bugs/many-disconnects-leave-writers.md) | 2027-01-09 | open |
 | [A gateway closed its TCP client at the fifth takeover of one write](bugs/takeovers-use-up-client-probes.md) | 2027-01-09 | open |
 | [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | limit |

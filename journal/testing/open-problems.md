@@ -8,6 +8,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
   The repeated runs were smaller than the originals.
 - `bench/fault_run --tls --seed 3662085779` [exceeded its stall limit](measurements/stalls-in-fault-runs.md) in one of two runs after a fix, with 24.4 s on an overloaded machine, behind the gateway that it saturates and restarts.
   Seed 437216989 stalled there for 120 s at a load average of over 100, and for 10.6 s on a quiet machine. The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
+- A test of the rolling upgrade from de1f7e8 [timed out](../gateway/bugs/early-gateway-waits-for-version-3.md#a-timeout-in-the-documented-order) in one of 38 runs. Three fault runs of that upgrade on starved cores stalled for 38 to 120 s.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed. A similar hang was later traced to that script's own worker pool.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 - In the [benchmark](../bench/measurements/cost-of-the-fixes.md), the p99 of a load with 30% reads is two to four times that of 6a6ba3d, and varies widely.

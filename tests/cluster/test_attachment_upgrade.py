@@ -3,20 +3,29 @@
 
 import contextlib
 import os
+import select
+import socket
+import struct
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 import local_cluster
 from local_cluster import MEBIBYTE, LocalCluster, wait_until
-from nbd_client import NbdClient, NbdError
+from nbd_client import OPTION_GO, WRITE, NbdClient, NbdError
 from qemu_process import Qemu
-from reconnection import (assert_is_blocked, list_origin_files, reconnect_disk, restart_gateway,
-                          wait_until_kept)
+from reconnection import (assert_is_blocked, kill_gateway, list_origin_files, reconnect_disk,
+                          restart_gateway, wait_until_kept)
 
 PREVIOUS_BINARY = os.environ.get("VARVE_PREVIOUS_BINARY")
 
+pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY, reason="VARVE_PREVIOUS_BINARY is not set")
 
-@pytest.mark.skipif(not PREVIOUS_BINARY, reason="VARVE_PREVIOUS_BINARY is not set")
+
+class DelayedWriteError(Exception):
+    pass
+
+
 def test_running_clients_keep_their_fences(monkeypatch):
     def connect(name, server_address=None):
         return stack.enter_context(NbdClient(server_address or address, name))
@@ -75,3 +84,74 @@ def test_running_clients_keep_their_fences(monkeypatch):
             reconnect_disk(cluster, gateway_address, name)
             restore_disk(name)
             assert_is_blocked(gateway_address, name)
+
+
+@contextlib.contextmanager
+def start_previous_cluster(monkeypatch):
+    """Yields a cluster of the previous release, and the address of a gateway of this release."""
+    with LocalCluster("--threads", 2) as cluster:
+        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
+        cluster.start()
+        for name in ("first", "second"):
+            cluster.create_disk(name, MEBIBYTE)
+        monkeypatch.undo()
+        yield cluster, cluster.start_gateway()
+
+
+def upgrade_nodes(cluster):
+    for node_id in list(cluster.nodes):
+        cluster.nodes[node_id].kill()
+        cluster.start()
+        cluster.wait_until_healthy()
+    wait_until(lambda: cluster.get_status()["cluster_version"] == 3, "the version was 3")
+
+
+def has_delayed_join(cluster):
+    return any("no node serves export=first" in path.read_text()
+               for path in cluster.scratch_directory.glob("gateway-*.log"))
+
+
+def test_early_gateway_delays_a_reconnection_until_version_3(monkeypatch):
+    with (start_previous_cluster(monkeypatch) as (cluster, address),
+          NbdClient(address, "first") as lost_client, NbdClient(address) as client):
+        lost_client.write(0, b"old")
+        reconnect_disk(cluster, address, "first")
+        with ThreadPoolExecutor(1) as pool:
+            client.socket.settimeout(None)
+            handshake = pool.submit(client.exchange_option, OPTION_GO,
+                                    struct.pack(">I5sH", 5, b"first", 0))
+            try:
+                wait_until(lambda: has_delayed_join(cluster), "the join was delayed")
+                assert not handshake.done()
+                upgrade_nodes(cluster)
+                handshake.result(60)
+            finally:
+                if not handshake.done():
+                    client.socket.shutdown(socket.SHUT_RDWR)
+        assert client.read(0, 3) == b"old"
+        client.write(0, b"new")
+
+
+@pytest.mark.xfail(strict=True, raises=DelayedWriteError,
+                   reason="the refresh reads the closed disk by a join, which needs version 3")
+def test_early_gateway_serves_writes_after_another_disk_was_closed(monkeypatch):
+    def has_reply():
+        return bool(select.select([client.socket], [], [], 0)[0])
+
+    with (start_previous_cluster(monkeypatch) as (cluster, address),
+          NbdClient(address, "first") as closed_client, NbdClient(address, "second") as client):
+        for writer in (closed_client, client):
+            writer.write(0, b"old")
+        wait_until_kept(cluster, 2)
+        kill_gateway(cluster, address)
+        closed_client.socket.close()
+        cluster.start_gateway(address=address)
+        client.send_request(WRITE, 0, 3, b"new")
+        wait_until(lambda: has_reply() or has_delayed_join(cluster),
+                   "the write had a reply, or a join was delayed")
+        was_delayed = not has_reply()
+        upgrade_nodes(cluster)
+        client.receive_reply()
+        assert client.read(0, 3) == b"new"
+    if was_delayed:
+        raise DelayedWriteError("the write had no reply at cluster_version=2")
