@@ -20,6 +20,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [An independent check of attachments and floors](measurements/check-of-attachments.md) | 2027-01-10 | recorded |
+| [Checks of 75a316b](measurements/checks-of-75a316b.md) | 2027-01-10 | recorded |
 | [Checks of 8f637b3](measurements/checks-of-8f637b3.md) | 2027-01-10 | recorded |
 | [Three failures of the fault run with stripes](measurements/fault-runs-with-stripes.md) | 2027-01-09 | recorded |
 | [Faults on real machines](measurements/faults-on-real-machines.md) | 2027-01-08 | recorded |

@@ -14,3 +14,6 @@ Date: 2027-01-10. Commit: 200239e. Status: current.
 | `-O0` or `-O1` for tests | 7.4 or 10.8 against 10.6 s; parsing alone takes 5.2 | Rejected. |
 
 No assertion, seed or limit changed.
+
+**Result.** On f0c25e1, with about 60% of the files uncached and other tests running on the machine, a run took 17.5 minutes. The cluster suite took 4.8 of them, clang-tidy 12 and the sanitizer's tests 5.
+The suite is shorter also because the tests that outlasted the gateway's 20 s timer went with that timer. A run without any cached result has not been timed.
