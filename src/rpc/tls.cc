@@ -6,7 +6,6 @@
 #include "rpc/revocation_extension.h"
 #include "rpc/revocation_list.h"
 #include "rpc/tls_socket.h"
-#include "rpc/vector_aes_provider.h"
 
 namespace varve::rpc {
 namespace {
@@ -81,7 +80,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
                                                      std::vector<std::string> revoked_names) {
   auto tls = std::make_unique<TlsContext>();
   tls->revocations_ = std::make_shared<RevocationList>(std::move(revoked_names));
-  SSL_CTX* context = SSL_CTX_new_ex(get_vector_aes_library(), vector_aes_query, TLS_method());
+  SSL_CTX* context = SSL_CTX_new(TLS_method());
   VARVE_CHECK(context != nullptr, "{}", take_openssl_error());
   tls->context_.reset(context, SSL_CTX_free);
   // NBD requires TLS 1.2 of every server. Two Varve processes agree on 1.3.
@@ -95,6 +94,7 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
   SSL_CTX_set_cert_verify_callback(context, verify_peer, tls->revocations_.get());
   add_revocation_extension(context, *tls->revocations_);
   disable_session_resumption(context);
+  TlsSocket::enable_record_stream(context);
   if (SSL_CTX_load_verify_file(context, files.ca_certificate_path.c_str()) != 1) {
     return make_load_error("CA certificate", files.ca_certificate_path);
   }
@@ -129,6 +129,18 @@ Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) 
 Task<Result<SecuredSocket>> TlsContext::accept(std::unique_ptr<Socket> socket) const {
   return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket),
                        records_per_key_);
+}
+
+Task<Result<SecuredSocket>> TlsContext::accept_http(std::unique_ptr<Socket> socket) const {
+  auto session = std::make_unique<TlsSocket>(context_.get(), TlsSocket::Side::server,
+                                             std::move(socket), records_per_key_);
+  session->allow_anonymous_client();
+  VARVE_CO_RETURN_IF_ERROR(co_await session->perform_handshake());
+  PeerIdentity peer{PeerRole::client, {}};
+  if (const X509* certificate = session->get_peer_certificate()) {
+    VARVE_CO_ASSIGN_OR_RETURN(peer, identify_peer(certificate, {}));
+  }
+  co_return SecuredSocket{std::move(session), std::move(peer)};
 }
 
 }  // namespace varve::rpc

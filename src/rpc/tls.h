@@ -13,7 +13,7 @@ namespace varve::rpc {
 
 class RevocationList;
 
-// A monitor may only read metrics, so no TlsContext accepts it.
+// A monitor may only read metrics, so only TlsContext::accept_http admits it.
 enum class PeerRole { node, admin, client, monitor };
 
 // Returns the organizational unit that a certificate with role has in its subject.
@@ -55,6 +55,8 @@ class TlsContext {
   // Requires that the server's certificate has PeerRole::node.
   Task<Result<SecuredSocket>> connect(std::unique_ptr<Socket> socket) const;
   Task<Result<SecuredSocket>> accept(std::unique_ptr<Socket> socket) const;
+  // Like accept, but admits a monitor, and a peer without a certificate as a client without a name.
+  Task<Result<SecuredSocket>> accept_http(std::unique_ptr<Socket> socket) const;
   // A name that is added applies to later handshakes, and to the open results of connect.
   RevocationList& get_revocations() const { return *revocations_; }
   // A TLS 1.3 session updates its sending key after this many records. A TLS 1.2 session with

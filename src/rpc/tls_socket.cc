@@ -10,30 +10,14 @@ namespace varve::rpc {
 namespace {
 
 constexpr size_t max_record_size = SSL3_RT_MAX_PLAIN_LENGTH;
-// Bounds the time for which one send occupies the event loop.
-constexpr size_t max_records_per_iteration = 32;
 // A send queues far fewer pieces. But OpenSSL responds to each TLS 1.2 renegotiation request with
 // an alert, which only the next send drains.
 constexpr size_t max_unsent_piece_count = 256;
 
-// The connections of a thread share these buffers, which therefore stay in the processor's cache.
-struct SendBuffers {
-  // Gathers short pieces, so that every record but the last is full.
-  Buffer record = Buffer::allocate(max_record_size);
-  Buffer ciphertext = Buffer::allocate(16 * size_t{SSL3_RT_MAX_PACKET_SIZE});
-  size_t ciphertext_size = 0;
-};
-thread_local SendBuffers send_buffers;
+// Gathers short pieces, so that every record but the last is full. It is empty at each suspension.
+thread_local std::array<std::byte, max_record_size> record_buffer;
 
-// Under TLS 1.3 a client learns only at its first receive that its certificate was refused.
-bool is_certificate_alert(unsigned long error) {
-  constexpr std::array reasons{
-      SSL_R_SSLV3_ALERT_BAD_CERTIFICATE,     SSL_R_SSLV3_ALERT_UNSUPPORTED_CERTIFICATE,
-      SSL_R_SSLV3_ALERT_CERTIFICATE_REVOKED, SSL_R_SSLV3_ALERT_CERTIFICATE_EXPIRED,
-      SSL_R_SSLV3_ALERT_CERTIFICATE_UNKNOWN, SSL_R_TLSV1_ALERT_UNKNOWN_CA,
-      SSL_R_TLSV1_ALERT_DECRYPT_ERROR};
-  return std::ranges::count(reasons, ERR_GET_REASON(error)) > 0;
-}
+Task<Status> refuse_send(Status status) { co_return status; }
 
 long control_bio(BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
   return command == BIO_CTRL_FLUSH ? 1 : 0;
@@ -46,6 +30,7 @@ TlsSocket::TlsSocket(SSL_CTX* context, Side side, std::unique_ptr<Socket> transp
     : records_per_key_(records_per_key),
       transport_(std::move(transport)),
       reader_(*transport_),
+      sender_(*transport_),
       session_(SSL_new(context)) {
   static const BIO_METHOD* const bio_method = create_bio_method();
   BIO* bio = BIO_new(bio_method);
@@ -81,20 +66,59 @@ int TlsSocket::write_ciphertext(BIO* bio, const char* data, int size) {
   auto* socket = static_cast<TlsSocket*>(BIO_get_data(bio));
   const ByteSpan bytes = std::as_bytes(std::span(data, size));
   // A receive can produce an alert while a send is pending.
-  if (!socket->is_encrypting_) {
-    socket->unsent_ciphertext_.push_back(Buffer::copy_from(bytes));
-    return size;
+  if (socket->is_encrypting_) {
+    CiphertextSender::stage_until(copy_bytes(bytes, socket->sender_.reserve_space(bytes.size())));
+  } else {
+    socket->sender_.enqueue_bytes(bytes);
   }
-  SendBuffers& buffers = send_buffers;
-  if (buffers.ciphertext_size + bytes.size() > buffers.ciphertext.size())
-    socket->flush_staged_ciphertext();
-  copy_bytes(bytes, buffers.ciphertext.data() + buffers.ciphertext_size);
-  buffers.ciphertext_size += bytes.size();
   return size;
 }
 
+void TlsSocket::enable_record_stream(SSL_CTX* context) {
+  SSL_CTX_set_keylog_callback(context, save_traffic_secret);
+}
+
+// OpenSSL 3.0 reveals the secrets only as lines of "LABEL CLIENT_RANDOM SECRET" (RFC 9850).
+void TlsSocket::save_traffic_secret(const SSL* session, const char* line) {
+  const std::string_view text = line;
+  const bool is_server_secret = text.starts_with("SERVER_TRAFFIC_SECRET_0 ");
+  if (!is_server_secret && !text.starts_with("CLIENT_TRAFFIC_SECRET_0 ")) return;
+  auto* socket = static_cast<TlsSocket*>(BIO_get_data(SSL_get_rbio(session)));
+  const char* const digits = line + text.rfind(' ') + 1;
+  if (std::strlen(digits) != 2 * sizeof(TrafficSecret)) return;  // The suite has SHA-384.
+  TrafficSecret& secret =
+      (is_server_secret ? socket->server_secret_ : socket->client_secret_).emplace();
+  const int result = OPENSSL_hexstr2buf_ex(reinterpret_cast<uint8_t*>(secret.data()), secret.size(),
+                                           nullptr, digits, '\0');
+  VARVE_CHECK(result == 1, "cannot parse a traffic secret: {}", take_openssl_error());
+}
+
+void TlsSocket::finish_handshake() {
+  SSL* const session = session_.get();
+  version_ = SSL_version(session);
+  peer_certificate_.reset(SSL_get1_peer_certificate(session));
+  if (!client_secret_ || !server_secret_) return;
+  if (std::unique_ptr<AesGcm> input_cipher = AesGcm::create();
+      input_cipher != nullptr && peer_certificate_ != nullptr &&
+      SSL_CIPHER_get_id(SSL_get_current_cipher(session)) == TLS1_3_CK_AES_128_GCM_SHA256) {
+    const bool is_server = SSL_is_server(session) == 1;
+    // A ticket would have used the first nonce of the server's key.
+    VARVE_CHECK(!is_server || SSL_get_num_tickets(session) == 0, "the server issues tickets");
+    record_stream_.emplace(
+        reader_, sender_,
+        TrafficKey(std::move(input_cipher), is_server ? *client_secret_ : *server_secret_),
+        TrafficKey(AesGcm::create(), is_server ? *server_secret_ : *client_secret_),
+        records_per_key_);
+    session_.reset();
+  }
+  for (std::optional<TrafficSecret>* secret : {&client_secret_, &server_secret_}) {
+    OPENSSL_cleanse((*secret)->data(), sizeof(TrafficSecret));
+    secret->reset();
+  }
+}
+
 bool TlsSocket::has_too_many_alerts() const {
-  return unsent_ciphertext_.size() > max_unsent_piece_count;
+  return sender_.get_queued_piece_count() > max_unsent_piece_count;
 }
 
 Task<Status> TlsSocket::perform_handshake() {
@@ -104,19 +128,46 @@ Task<Status> TlsSocket::perform_handshake() {
     ERR_clear_error();
     const int error = SSL_get_error(session_.get(), SSL_do_handshake(session_.get()));
     if (error != SSL_ERROR_NONE && error != SSL_ERROR_WANT_READ) break;
-    VARVE_CO_RETURN_IF_ERROR(co_await send_ciphertext());
-    if (error == SSL_ERROR_NONE) co_return Status();
+    VARVE_CO_RETURN_IF_ERROR(co_await sender_.send_queued_bytes());
+    if (error == SSL_ERROR_NONE) {
+      finish_handshake();
+      co_return Status();
+    }
     VARVE_CO_RETURN_IF_ERROR(co_await reader_.fill(1));
   }
   std::string reason = take_openssl_error();
   if (const long result = SSL_get_verify_result(session_.get()); result != X509_V_OK) {
     reason += fmt::format(" ({})", X509_verify_cert_error_string(result));
   }
-  (co_await send_ciphertext()).IgnoreError();  // The alert tells the peer why it was refused.
+  (co_await sender_.send_queued_bytes())
+      .IgnoreError();  // The alert tells the peer why it was refused.
   co_return make_error(StatusCode::kUnauthenticated, "TLS handshake failed: {}", reason);
 }
 
 Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
+  Task<Result<size_t>> task = record_stream_ ? record_stream_->receive(std::move(destination))
+                                             : receive_with_openssl(std::move(destination));
+  return revocations_ == nullptr ? std::move(task) : check_peer_after(std::move(task));
+}
+
+Task<Result<size_t>> TlsSocket::check_peer_after(Task<Result<size_t>> receive) {
+  VARVE_CO_ASSIGN_OR_RETURN(const size_t size, co_await receive);
+  VARVE_CO_RETURN_IF_ERROR(check_peer_is_not_revoked());
+  co_return size;
+}
+
+void TlsSocket::expect_input(size_t size) {
+  if (record_stream_) record_stream_->expect_input(size);
+}
+
+Task<Status> TlsSocket::send(BufferChain chain) {
+  if (Status status = check_peer_is_not_revoked(); !status.ok())
+    return refuse_send(std::move(status));
+  return record_stream_ ? record_stream_->send(std::move(chain))
+                        : send_with_openssl(std::move(chain));
+}
+
+Task<Result<size_t>> TlsSocket::receive_with_openssl(Buffer destination) {
   size_t total_size = 0;
   while (total_size < destination.size()) {
     if (has_too_many_alerts()) {
@@ -139,20 +190,18 @@ Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
     if (error == SSL_ERROR_WANT_READ) continue;
     has_input_ended_ = true;
     if (total_size > 0 || error == SSL_ERROR_ZERO_RETURN) break;
-    if (is_certificate_alert(ERR_peek_error())) {
+    if (is_certificate_alert(ERR_GET_REASON(ERR_peek_error()) - SSL_AD_REASON_OFFSET)) {
       co_return make_error(StatusCode::kUnauthenticated, "the peer refused this credential: {}",
                            take_openssl_error());
     }
     co_return make_error(StatusCode::kUnavailable, "TLS receive failed: {}", take_openssl_error());
   }
-  VARVE_CO_RETURN_IF_ERROR(check_peer_is_not_revoked());
   co_return total_size;
 }
 
-Task<Status> TlsSocket::send(BufferChain chain) {
-  VARVE_CO_RETURN_IF_ERROR(check_peer_is_not_revoked());
+Task<Status> TlsSocket::send_with_openssl(BufferChain chain) {
   const MutableByteSpan record =
-      send_buffers.record.get_span().first(std::min(get_total_size(chain), max_record_size));
+      std::span(record_buffer).first(std::min(get_total_size(chain), max_record_size));
   size_t record_count = 0;
   size_t record_size = 0;
   for (ByteSpan piece : chain) {
@@ -164,21 +213,22 @@ Task<Status> TlsSocket::send(BufferChain chain) {
       record_size = (record_size + part.size()) % record.size();
       if (record_size > 0) continue;
       VARVE_CO_RETURN_IF_ERROR(encrypt_record(is_whole_record ? part : ByteSpan(record)));
-      if (++record_count % max_records_per_iteration != 0) continue;
-      flush_staged_ciphertext();
-      if (unsent_ciphertext_.empty()) co_await Scheduler::get_current().wait_for_next_iteration();
-      VARVE_CO_RETURN_IF_ERROR(co_await send_ciphertext());
+      if (++record_count % CiphertextSender::max_records_per_iteration == 0)
+        VARVE_CO_RETURN_IF_ERROR(co_await sender_.send_and_yield());
     }
   }
   if (record_size > 0) VARVE_CO_RETURN_IF_ERROR(encrypt_record(record.first(record_size)));
-  flush_staged_ciphertext();
-  if (unsent_ciphertext_.empty()) co_return Status();
-  co_return co_await send_ciphertext();
+  sender_.flush_staged_bytes();
+  co_return co_await sender_.send_queued_bytes();
 }
 
 Task<> TlsSocket::shutdown_output() {
-  SSL_shutdown(session_.get());  // Encodes close_notify.
-  (co_await send_ciphertext()).IgnoreError();
+  if (record_stream_) {
+    (co_await record_stream_->send_close_notify()).IgnoreError();
+  } else {
+    SSL_shutdown(session_.get());  // Encodes close_notify.
+    (co_await sender_.send_queued_bytes()).IgnoreError();
+  }
   co_await transport_->shutdown_output();
 }
 
@@ -216,7 +266,7 @@ Status TlsSocket::limit_key_usage(size_t record_size) {
 
 Status TlsSocket::encrypt_record(ByteSpan plaintext) {
   if (Status status = limit_key_usage(plaintext.size()); !status.ok()) {
-    send_buffers.ciphertext_size = 0;
+    CiphertextSender::discard_staged_bytes();
     return status;
   }
   size_t size = 0;
@@ -224,21 +274,8 @@ Status TlsSocket::encrypt_record(ByteSpan plaintext) {
   const int result = SSL_write_ex(session_.get(), plaintext.data(), plaintext.size(), &size);
   is_encrypting_ = false;
   if (result == 1) return {};
-  send_buffers.ciphertext_size = 0;
+  CiphertextSender::discard_staged_bytes();
   return make_error(StatusCode::kUnavailable, "TLS send failed: {}", take_openssl_error());
-}
-
-void TlsSocket::flush_staged_ciphertext() {
-  SendBuffers& buffers = send_buffers;
-  ByteSpan bytes(buffers.ciphertext.data(), std::exchange(buffers.ciphertext_size, 0));
-  if (!bytes.empty() && unsent_ciphertext_.empty() && nonblocking_sender_ != nullptr)
-    bytes = bytes.subspan(nonblocking_sender_->send_without_blocking(bytes));
-  if (!bytes.empty()) unsent_ciphertext_.push_back(Buffer::copy_from(bytes));
-}
-
-Task<Status> TlsSocket::send_ciphertext() {
-  if (unsent_ciphertext_.empty()) co_return Status();
-  co_return co_await transport_->send(std::exchange(unsent_ciphertext_, {}));
 }
 
 WallTime TlsSocket::get_peer_expiry_time() const {

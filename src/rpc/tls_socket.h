@@ -4,14 +4,12 @@
 
 #include "rpc/openssl.h"
 #include "rpc/revocation_list.h"
-#include "runtime/nonblocking_sender.h"
-#include "runtime/socket_reader.h"
+#include "rpc/tls_record_stream.h"
 
 namespace varve::rpc {
 
-// A TLS session over any Socket. OpenSSL performs no I/O: its BIO reads from reader_ and appends to
-// a buffer of the thread, which is empty at each suspension, so the session has no affinity to an
-// event loop.
+// A TLS session over any Socket. OpenSSL performs the handshake, but no I/O: its BIO reads from
+// reader_ and writes to sender_. It also processes the records that a TlsRecordStream does not.
 class TlsSocket final : public Socket {
  public:
   enum class Side { client, server };
@@ -19,13 +17,20 @@ class TlsSocket final : public Socket {
   TlsSocket(SSL_CTX* context, Side side, std::unique_ptr<Socket> transport,
             uint64_t records_per_key);
 
+  // Hands the sessions of context to a TlsRecordStream after their handshakes, if they have TLS 1.3
+  // with AES-128-GCM and a peer with a certificate. The servers of those sessions must send no
+  // tickets.
+  static void enable_record_stream(SSL_CTX* context);
+
+  // A certificate that the client does present is still verified.
+  void allow_anonymous_client() { SSL_set_verify(session_.get(), SSL_VERIFY_PEER, nullptr); }
   // A failed negotiation or verification is kUnauthenticated.
   Task<Status> perform_handshake();
-  // Precondition: the handshake succeeded.
-  X509* get_peer_certificate() const { return SSL_get0_peer_certificate(session_.get()); }
+  // Null for an anonymous client. Precondition: the handshake succeeded.
+  X509* get_peer_certificate() const { return peer_certificate_.get(); }
   // Precondition: the handshake has succeeded.
   WallTime get_peer_expiry_time() const;
-  int get_version() const { return SSL_version(session_.get()); }
+  int get_version() const { return version_; }
   // What the server has sent in rpc/revocation_extension.h.
   std::string take_revocation_report() { return std::exchange(revocation_report_, {}); }
   // Makes sends and receives fail once revocations has peer_name.
@@ -35,6 +40,7 @@ class TlsSocket final : public Socket {
   }
 
   Task<Result<size_t>> receive(Buffer destination) override;
+  void expect_input(size_t size) override;
   void allow_deferred_input() override { transport_->allow_deferred_input(); }
   Task<Status> send(BufferChain chain) override;
   Task<Status> confirm_peer() override { return transport_->confirm_peer(); }
@@ -48,14 +54,16 @@ class TlsSocket final : public Socket {
   static BIO_METHOD* create_bio_method();
   static int read_ciphertext(BIO* bio, char* data, int size);
   static int write_ciphertext(BIO* bio, const char* data, int size);
+  static void save_traffic_secret(const SSL* session, const char* line);
 
+  void finish_handshake();
+  Task<Result<size_t>> receive_with_openssl(Buffer destination);
+  Task<Status> send_with_openssl(BufferChain chain);
+  Task<Result<size_t>> check_peer_after(Task<Result<size_t>> receive);
   bool has_too_many_alerts() const;
   Status check_peer_is_not_revoked();
   Status limit_key_usage(size_t record_size);
   Status encrypt_record(ByteSpan plaintext);
-  // Empties the thread's buffer into the transport, or else into unsent_ciphertext_.
-  void flush_staged_ciphertext();
-  Task<Status> send_ciphertext();
 
   uint64_t records_per_key_;
   uint64_t sent_record_count_ = 0;
@@ -67,10 +75,15 @@ class TlsSocket final : public Socket {
   bool has_input_ended_ = false;   // By close_notify or an error.
   bool is_encrypting_ = false;
   std::unique_ptr<Socket> transport_;
-  NonblockingSender* nonblocking_sender_ = dynamic_cast<NonblockingSender*>(transport_.get());
   SocketReader reader_;
-  BufferChain unsent_ciphertext_;
+  CiphertextSender sender_;
+  std::optional<TrafficSecret> client_secret_;  // Both exist only during the handshake.
+  std::optional<TrafficSecret> server_secret_;
+  int version_ = 0;
+  OpenSslPointer<X509, X509_free> peer_certificate_;
+  // Exactly one of these exists.
   OpenSslPointer<SSL, SSL_free> session_;
+  std::optional<TlsRecordStream> record_stream_;
 };
 
 }  // namespace varve::rpc
