@@ -36,19 +36,27 @@ run_at_low_priority() {
   )
 }
 
-# Runs the commands $1 and $2 concurrently, and fails if either fails. The output of $2 comes last.
+# Runs the commands $1 and $2 concurrently, and fails if either fails. The output of $2 follows that
+# of $1. If $1 fails, the end of its output is repeated last, and all of it outlasts the checkout.
 run_concurrently() {
-  local output_path first_pid second_pid exit_status=0
-  output_path=$(mktemp)
-  $1 &
+  local first_path second_path first_pid second_pid first_status=0 second_status=0
+  first_path=$(mktemp -t varve-output-XXXXXX)
+  second_path=$(mktemp -t varve-output-XXXXXX)
+  ($1 2>&1 | tee "$first_path") &
   first_pid=$!
-  $2 >"$output_path" 2>&1 &
+  $2 >"$second_path" 2>&1 &
   second_pid=$!
-  wait "$first_pid" || exit_status=$?
-  wait "$second_pid" || exit_status=$?
-  cat "$output_path"
-  rm "$output_path"
-  return "$exit_status"
+  wait "$first_pid" || first_status=$?
+  wait "$second_pid" || second_status=$?
+  cat "$second_path"
+  rm "$second_path"
+  if ((first_status == 0)); then
+    rm "$first_path"
+    return "$second_status"
+  fi
+  print_step "Failed: $1. Its output is in $first_path, and ends:"
+  tail -n 30 "$first_path"
+  return "$first_status"
 }
 
 # Prints the title $1, runs the remaining arguments as a command, and prints its duration.
