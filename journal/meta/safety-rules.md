@@ -15,6 +15,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A plain read is only a hint. | `log.confirm_deletion` | `log`: `ConfirmsDeletionWithExactRead` | [log](../log/decisions/log.md) |
 | An administrative change is applied at most once. | `control.claim_change_once` | `control`: `DoesNotApplyARequestThatWaitedInAPausedNode` | [control-plane](../control/decisions/control-plane.md) |
 | No change is applied after its command has returned. | `meta.commit_compares_guard` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [stale-owner-request](../disk/bugs/stale-owner-request.md) |
+| After a restart of another node, a removal waits until a server or a fold has verified the copies of unfolded writes. | `control.removal_awaits_unverified_writes` | `sim`: `KeepsAnUnfoldedLargeWrite` | [removal-beside-unfolded-large-writes](../store/bugs/removal-beside-unfolded-large-writes.md) |
 | Each removal of a node is checked against all earlier ones. | `control.departures_are_serial` | `control`: `ConcurrentRemovalsSeeEachOther` | [independent-check-version-2](../testing/measurements/independent-check-version-2.md) |
 | Only a controller that reaches a majority declares nodes lost. | `control.count_unresponsiveness_with_majority` | `control`: `DeclaresNoNodeLostFromAMinority` | [control-plane](../control/decisions/control-plane.md) |
 | A node with a blocked service is down, and lost after `lost_after`. | `control.blocked_service_is_a_failure` | `sim`: `NodeWithABlockedStorePortIsRepaired` | [blocked-services](../control/decisions/blocked-services.md) |

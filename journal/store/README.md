@@ -38,7 +38,6 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | open |
 | [A node counts a partition from the store nodes as their slowness](bugs/partition-delays-fallback-puts.md) | 2027-01-09 | open |
-| [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | open |
 | [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
@@ -70,6 +69,7 @@ Generated by `scripts/index-journal`.
 | [An outage counted as uptime once its nodes were lost](bugs/outage-ends-at-lost-after.md) | 2027-01-09 | fixed |
 | [A node counted its own pause as slowness of the store nodes](bugs/own-pause-delays-fallback-puts.md) | 2027-01-09 | fixed |
 | [A third empty directory was accepted after an interrupted start](bugs/refill-guard-misses-interrupted-start.md) | 2027-01-09 | fixed |
+| [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | fixed |
 | [Repair filled a half-empty cluster until writes failed](bugs/repair-fills-the-cluster.md) | 2027-01-10 | fixed |
 | [Fragments that a lost node brought back were not collected](bugs/returned-fragments-stay.md) | 2027-01-09 | fixed |
 | [A scrub before the removal of three lost nodes left the health `ok`](bugs/scrub-before-removal-hides-loss.md) | 2027-01-09 | fixed |

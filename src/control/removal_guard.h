@@ -9,7 +9,8 @@ namespace varve::control {
 // risk, but only for a node that does not respond: a running one can still copy its data.
 Status check_removal(const ClusterObservation& observation, NodeId id, bool is_forced);
 
-// Applies check_removal to the present state of the cluster.
+// Applies check_removal to the present state of the cluster. It waits up to 20 s for the takeovers
+// and folds that verify the copies of unfolded writes.
 Task<Status> check_removal(StatusCollector& status_collector, NodeId id, bool is_forced);
 
 }  // namespace varve::control

@@ -1,6 +1,7 @@
 #include "control/status_collector.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/numbers.h>
 
 #include "base/message.h"
 #include "control/admin.pb.h"
@@ -34,14 +35,22 @@ Task<Result<LogRecords>> read_log_records(meta::MetaStore& meta, meta::Revision 
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::ListResult incarnations,
       co_await meta.list(std::string(meta::incarnation_key_prefix), revision));
-  std::map<std::string, meta::Revision> start_revisions;
-  for (const meta::KeyValue& entry : incarnations.entries)
-    start_revisions[entry.key] = entry.revision;
+  for (const meta::KeyValue& entry : incarnations.entries) {
+    uint32_t node_id = 0;
+    if (absl::SimpleAtoi(entry.key.substr(meta::incarnation_key_prefix.size()), &node_id))
+      records.start_revisions[NodeId{node_id}] = entry.revision;
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult creators,
+                            co_await meta.list(log::stream_creator_key_prefix, revision));
+  std::map<std::string, meta::Revision> creation_revisions;
+  for (const meta::KeyValue& entry : creators.entries)
+    creation_revisions[entry.value] = entry.revision;
   for (const meta::KeyValue& entry : streams.entries) {
-    log::StreamRecord& stream = records.streams.emplace_back();
+    auto& [stream, creation_revision, lacks_writer] = records.streams.emplace_back();
     VARVE_CO_ASSIGN_OR_RETURN(stream, parse_message<log::StreamRecord>(to_bytes(entry.value)));
-    const std::string key = fmt::format("{}{}", meta::incarnation_key_prefix, stream.node_id());
-    const bool lacks_writer = stream.is_fenced() || entry.revision < start_revisions[key];
+    creation_revision = creation_revisions[entry.key];
+    lacks_writer =
+        stream.is_fenced() || entry.revision < records.start_revisions[NodeId{stream.node_id()}];
     if (lacks_writer && !stream.has_idle_after_batch() &&
         !log::list_batch_holders(stream).empty()) {
       ++records.orphaned_stream_count;

@@ -25,8 +25,16 @@ struct CatalogTotals {
   uint64_t image_count = 0;
 };
 
+struct ObservedStream {
+  log::StreamRecord record;
+  // Zero if its thread has created another stream since.
+  meta::Revision creation_revision{};
+  bool lacks_writer = false;  // The writer is fenced or has restarted.
+};
+
 struct LogRecords {
-  std::vector<log::StreamRecord> streams;
+  std::vector<ObservedStream> streams;
+  std::map<NodeId, meta::Revision> start_revisions;  // Of the last process of each node.
   log::LogNodeRecords log_nodes;
   // They may have unfolded entries, and their writers are fenced or have restarted.
   size_t orphaned_stream_count = 0;

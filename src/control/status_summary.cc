@@ -120,8 +120,8 @@ class StatusBuilder {
 
   bool may_hold_batches(uint32_t node_id) const {
     return !observation_.log.ok() ||
-           std::ranges::any_of(observation_.log->streams, [&](const log::StreamRecord& stream) {
-             return std::ranges::count(log::list_batch_holders(stream), node_id,
+           std::ranges::any_of(observation_.log->streams, [&](const ObservedStream& stream) {
+             return std::ranges::count(log::list_batch_holders(stream.record), node_id,
                                        &log::SegmentMember::node_id) > 0;
            });
   }
@@ -227,9 +227,9 @@ class StatusBuilder {
                         records.status());
     }
     std::set<NodeId> holders;
-    for (const log::StreamRecord& stream : records->streams) {
+    for (const ObservedStream& stream : records->streams) {
       const std::vector<NodeId> ids =
-          log::find_impaired_holders(stream, observation_.nodes, records->log_nodes);
+          log::find_impaired_holders(stream.record, observation_.nodes, records->log_nodes);
       holders.insert(ids.begin(), ids.end());
     }
     for (const NodeId id : holders)

@@ -12,6 +12,8 @@ inline constexpr size_t tolerated_loss_count = write_quorum - 1;
 inline constexpr size_t max_member_count = write_quorum + tolerated_loss_count;
 
 inline constexpr const char* stream_key_prefix = "streams/";
+// The key of a node's thread names the last stream that it has created, at that revision.
+inline constexpr const char* stream_creator_key_prefix = "stream_creators/";
 std::string get_stream_key(StreamId id);
 Result<StreamId> parse_stream_key(std::string_view key);
 

@@ -79,7 +79,7 @@ Task<Status> StreamWriter::record_first_segment() {
   // A deleted key has revision zero again, so the stream's key alone would not stop a delayed copy
   // of this transaction from recreating the stream after its deletion.
   const std::string creator_key =
-      fmt::format("stream_creators/{}/{}", context_.node_id, thread_index_);
+      fmt::format("{}{}/{}", stream_creator_key_prefix, context_.node_id, thread_index_);
   VARVE_CO_ASSIGN_OR_RETURN(const auto creator, co_await context_.meta.get_current({creator_key}));
   meta::Transaction transaction;
   if (is_rule_enforced("log.create_stream_once")) {

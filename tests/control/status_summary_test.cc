@@ -30,7 +30,7 @@ ClusterObservation observe_healthy_cluster(uint32_t node_count = 5) {
 
 void add_segment_on_node(ClusterObservation& observation, NodeId id) {
   log::SegmentMember& member =
-      *observation.log->streams.emplace_back().add_segments()->add_members();
+      *observation.log->streams.emplace_back().record.add_segments()->add_members();
   member.set_node_id(get_value(id));
   member.set_start_count(1);
 }
@@ -157,7 +157,7 @@ TEST(StatusSummaryTest, NodeIsDrainedOnlyOnceNoUnfoldedSegmentNamesIt) {
   observation.store->nodes[id].is_drained = true;
   add_segment_on_node(observation, id);
   EXPECT_FALSE(summarize_cluster(observation).nodes(0).is_drained());
-  observation.log->streams.front().mutable_segments(0)->set_is_closed(true);
+  observation.log->streams.front().record.mutable_segments(0)->set_is_closed(true);
   EXPECT_TRUE(summarize_cluster(observation).nodes(0).is_drained());
   observation.log = absl::UnavailableError("");
   EXPECT_FALSE(summarize_cluster(observation).nodes(0).is_drained());

@@ -13,16 +13,17 @@ namespace {
 constexpr uint64_t write_size = 512 * kibibyte;
 constexpr uint64_t disk_size = 8 * write_size;
 
-class NodeRemovalTest : public testing::TestWithParam<store::BlockLayout> {
- protected:
-  void SetUp() override {
+class RemovalScenario {
+ public:
+  explicit RemovalScenario(store::BlockLayout layout)
+      : cluster_(/*seed=*/1, /*node_count=*/6, layout) {
     cluster_.run_for(10s);
-    ASSERT_OK(cluster_.run(cluster_.check_health()));
+    EXPECT_OK(cluster_.run(cluster_.check_health()));
     admin::Change change;
     admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
     disk.set_name("a");
     disk.set_size_bytes(disk_size);
-    ASSERT_OK(cluster_.run(cluster_.apply_change(change)));
+    EXPECT_OK(cluster_.run(cluster_.apply_change(change)));
     for (std::byte& value : contents_) {
       value = std::byte(cluster_.get_random().draw_between(0, 255));
     }
@@ -85,9 +86,51 @@ class NodeRemovalTest : public testing::TestWithParam<store::BlockLayout> {
     EXPECT_OK(cluster_.run(run_with_timeout(1min, verify_disk(node_index, size))));
   }
 
-  NodeCluster cluster_{/*seed=*/1, /*node_count=*/6, GetParam()};
+  // The stores of two nodes return without the blocks of unfolded writes, and cannot know that.
+  // The third holder stays down until its removal is refused.
+  Status remove_node_after_two_rollbacks() {
+    VARVE_RETURN_IF_ERROR(cluster_.run(write_disk(0, block_size, block_size)));
+    std::map<size_t, simulator::SimulatedDisk::Snapshot> snapshots;
+    for (const size_t index : {3, 4})
+      snapshots[index] = cluster_.get_host(index).get_disk().take_snapshot();
+    VARVE_RETURN_IF_ERROR(cluster_.run(write_disk(0, disk_size, mebibyte)));
+    for (size_t index = 0; index < cluster_.get_node_count(); ++index)
+      cluster_.get_host(index).kill();
+    for (const auto& [index, snapshot] : snapshots) roll_back_store(index, snapshot);
+    for (size_t index = 0; index < 5; ++index)
+      cluster_.start_node_if_stopped(cluster_.get_host(index));
+    cluster_.run_for(15s);
+    if (const Status status = remove_node(5); !status.ok()) {
+      EXPECT_THAT(status.ToString(), testing::HasSubstr("unfolded writes, since node"));
+      cluster_.start_node_if_stopped(cluster_.get_host(5));
+    }
+    cluster_.run_for(30s);
+    return cluster_.run(run_with_timeout(1min, verify_disk(1, disk_size)));
+  }
+
+  // Leaves the log of the node as it is.
+  void roll_back_store(size_t node_index, const simulator::SimulatedDisk::Snapshot& snapshot) {
+    simulator::SimulatedDisk& disk = cluster_.get_host(node_index).get_disk();
+    simulator::SimulatedDisk::Snapshot state = disk.take_snapshot();
+    const auto is_store_file = [](const auto& file) {
+      return file.first.starts_with("/data/store");
+    };
+    std::erase_if(state.files, is_store_file);
+    std::ranges::copy_if(snapshot.files, std::inserter(state.files, state.files.end()),
+                         is_store_file);
+    disk.roll_back(state);
+  }
+
+  NodeCluster cluster_;
   Buffer contents_ = Buffer::allocate(disk_size);
 };
+
+class NodeRemovalTest : public testing::TestWithParam<store::BlockLayout>, public RemovalScenario {
+ protected:
+  NodeRemovalTest() : RemovalScenario(GetParam()) {}
+};
+
+using RemovalAfterRollbacksTest = testing::TestWithParam<store::BlockLayout>;
 
 TEST_P(NodeRemovalTest, RemovalDuringTheRefillOfTwoNodesLosesNothing) {
   write_and_fold_disk();
@@ -154,6 +197,26 @@ TEST_P(NodeRemovalTest, LostNodeWithLastCopiesNeedsForceAfterTheRefillOfTwoOther
   EXPECT_THAT(remove_node(2).ToString(), testing::HasSubstr("last copy of some stored blocks"));
 }
 
+// A server of another node has to fold the writes, and the command waits for that.
+TEST_P(NodeRemovalTest, DeadServerNeedsNoForceAfterTheRestartOfAnotherNode) {
+  ASSERT_OK(cluster_.run(write_disk(0, 2 * mebibyte, mebibyte)));
+  wipe_node(0);
+  cluster_.get_host(4).kill();
+  cluster_.start_node_if_stopped(cluster_.get_host(4));
+  cluster_.run_for(2s);
+  EXPECT_OK(remove_node(0));
+  expect_disk_is_intact(3, 2 * mebibyte);
+}
+
+TEST_P(RemovalAfterRollbacksTest, KeepsAnUnfoldedLargeWrite) {
+  expect_rule_is_necessary("control.removal_awaits_unverified_writes", "store node has", [] {
+    return RemovalScenario(GetParam()).remove_node_after_two_rollbacks();
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, RemovalAfterRollbacksTest,
+                         testing::Values(store::BlockLayout::replicas,
+                                         store::BlockLayout::stripes));
 INSTANTIATE_TEST_SUITE_P(Layouts, NodeRemovalTest,
                          testing::Values(store::BlockLayout::replicas,
                                          store::BlockLayout::stripes));

@@ -1,8 +1,8 @@
 # `node remove` gives up the last copy of an unfolded large write
 
-Date: 2027-01-10. Commit: 706aca0. Status: open.
+Date: 2027-01-10. Commit: 706aca0. Status: fixed.
 
-**Found by** a model that read the removal guard for [an independent test](../../testing/measurements/independent-test-of-the-store.md). It is KI-64. The release de1f7e8 loses the same data.
+**Found by** a model that read the removal guard for [an independent test](../../testing/measurements/independent-test-of-the-store.md). It was KI-64. The release de1f7e8 loses the same data.
 
 **Symptom.** It takes three faults. On seven nodes with three copies:
 
@@ -18,7 +18,13 @@ If the write was folded, the two report their losses and the removal is refused.
 The health accounts for that, by the put session in the log entry. `control/removal_guard.cc` does not: it asks the ledger about blocks, and the log only about its batches.
 By reading, `log::may_hold_last_copy` has the same gap for small writes, since it ignores the restarts of other holders if the node to be removed is down.
 
-**Fixes left to try.** None was built.
+**Fix.** A stream is unverified while its writer is fenced, has restarted or does not respond, or while any server reports degraded entries. The guard refuses a store node, or a log member of such a stream,
+if another node has started since the stream's creation, whose revision `stream_creators/` already records. That covers small writes and both layouts. The command first waits up to 20 s for the takeover and the fold,
+so the removal of a dead server still needs no `--force` after a rolling restart (`DeadServerNeedsNoForceAfterTheRestartOfAnotherNode`). One restart suffices for the refusal, since the ledger may have cleared the debt of a second holder by a repair that found nothing.
+
+`KeepsAnUnfoldedLargeWrite` loses the write in both layouts without the rule. On real processes, the steps above now end in the refusal, and all reads succeed once the third node starts.
+
+The fix is the first of these options, with that wait.
 
 | option | cost |
 |---|---|
