@@ -3,3 +3,6 @@ target_link_libraries(store_benchmark PRIVATE varve_store_node)
 
 add_executable(local_store_benchmark EXCLUDE_FROM_ALL local_store_benchmark.cc)
 target_link_libraries(local_store_benchmark PRIVATE varve_store_node varve_test_support)
+
+add_executable(many_packs_benchmark EXCLUDE_FROM_ALL many_packs_benchmark.cc)
+target_link_libraries(many_packs_benchmark PRIVATE varve_store_engine)
