@@ -13,6 +13,7 @@ Generated by `scripts/index-journal`.
 | [Stripes or copies by default](decisions/default-layout.md) | 2027-01-09 | current |
 | [Direct reads, and scans that bypass the cache](decisions/direct-reads-and-scans.md) | 2027-01-08 | current |
 | [Durable offsets are recorded before each root](decisions/durable-offsets.md) | 2027-01-10 | current |
+| [No periodic work follows the number of packs](decisions/pack-list-in-ranges.md) | 2027-01-10 | current |
 | [Reading stripes](decisions/reading-stripes.md) | 2027-01-09 | current |
 | [One record of redundancy](decisions/redundancy-ledger.md) | 2027-01-10 | current |
 | [Repair with a guaranteed rate](decisions/repair-rate.md) | 2027-01-08 | current |

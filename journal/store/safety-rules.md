@@ -7,6 +7,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A put is acknowledged, and a probe answers "present", only for synced bytes. | `store.sync_before_acknowledging` | `store`: `SyncsBeforeAcknowledging` | [store-packs-and-index](decisions/store-packs-and-index.md) |
 | | `store.probe_only_synced` | `store`: `ProbesOnlyInsideTheSyncedLength` | [store-packs-and-index](decisions/store-packs-and-index.md) |
 | | `store.sync_recovered_packs` | `store`: `SyncsThePacksOfAKilledProcess` | [store-packs-and-index](decisions/store-packs-and-index.md) |
+| An object that enters an open pack after an epoch has begun counts as marked after a restart. | `store.open_packs_are_not_old` | `store`: `KeepsTheNewObjectsOfAPackThatWasOpenWhenTheEpochBegan` | [pack-list-in-ranges](decisions/pack-list-in-ranges.md) |
 | Three copies are on three distinct nodes. | `store.requests_name_node` | `store_cluster`: `NodeAtAddressOfAnotherCountsAsOneCopy` | [simulator](../testing/decisions/simulator.md) |
 | A misplaced copy is dropped only after three marking probes, under the same table and epoch. | `store.drop_follows_marking_probes` | `store_cluster`: `DropFollowsMarkingProbes` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
 | | `store.drop_checks_table_version` | `store_cluster`: `DropChecksTableVersion` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
@@ -21,6 +22,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `store.start_compares_recorded_offsets` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired` | [durable-offsets](decisions/durable-offsets.md) |
 | | `store.recorded_offsets_are_merged` | `store_cluster`: `SmallFoldOfTheNextProcessKeepsTheRecordedOffsets` | [durable-offsets](decisions/durable-offsets.md) |
 | | `store.recent_packs_are_complete` | `store_cluster`: `MissingOrShortPackThatNoListNamesIsRefilled` | [durable-offsets](decisions/durable-offsets.md) |
+| | `store.pack_list_names_ranges` | `store`: `RefusesAnEarlierFileOfARange` | [pack-list-in-ranges](decisions/pack-list-in-ranges.md) |
 | Work whose copies a restart may have lost before their recording probes them again. | `store.recording_requires_last_start`, `store.ended_session_repeats_probes` | `store_cluster`: `RollbackBeforeTheRecordingRepeatsThePut` | [durable-offsets](decisions/durable-offsets.md) |
 | | `store.start_supersedes_offsets` | `store_cluster`: `OffsetsAreNotRecordedBehindTheCheckOfAStartingNode` | [durable-offsets](decisions/durable-offsets.md) |
 | | `store.offsets_are_per_process` | `store_cluster`: `LaterWritesAtTheSameOffsetsHideNoRollback` | [durable-offsets](decisions/durable-offsets.md) |

@@ -48,6 +48,10 @@ struct LocalStoreOptions {
   // Must be well below the limit on open files. Reopening a pack costs several times a read.
   size_t max_open_pack_count = 8 * 1024;
 
+  // A save of the pack list rewrites the entries of at most this many changed packs, and moves
+  // others to the files of their ranges.
+  size_t max_pack_list_change_count = 4096;
+
   // The memtable is written out at the first pack boundary after this many entries.
   size_t memtable_entry_count = 256 * 1024;
   // A power of two, at most partition_count. A merge rewrites at most one shard.

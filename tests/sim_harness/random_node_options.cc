@@ -25,6 +25,7 @@ void draw_store_options(simulator::Random& random, store::StoreNodeOptions& stor
   local.max_commit_size = local.max_io_size = local.scheduler.step_size =
       draw_kibibytes(random, {16, 64});
   local.memtable_entry_count = random.draw_one_of({32, 256, 65536});
+  local.max_pack_list_change_count = local.memtable_entry_count / 32;
   local.index_shard_count = random.draw_one_of({1, 2});
   local.index_cache_bytes = draw_kibibytes(random, {16, 1024});
   local.cleanup_delay = random.draw_one_of<Duration>({100ms, 3s});

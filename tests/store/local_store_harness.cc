@@ -49,6 +49,7 @@ LocalStoreOptions make_small_store_options() {
           .max_write_size = 32 * kibibyte,
           .max_queued_bytes = 256 * kibibyte,
           .max_open_pack_count = 4,
+          .max_pack_list_change_count = 4,
           .memtable_entry_count = 64,
           .index_shard_count = 2,
           .index_cache_bytes = 16 * kibibyte,

@@ -30,6 +30,7 @@ StoreCluster::StoreCluster(StoreClusterOptions options)
     set_cluster_version(options_.cluster_version);
   options_.node.local_store.directories = {"/data/store"};
   options_.node.local_store.min_pack_size = 256 * kibibyte;
+  options_.node.local_store.max_pack_list_change_count = 2;
   options_.node.local_store.memtable_entry_count = 512;
   get_client_node().update_record([](meta::NodeRecord& record) { record.clear_store_address(); });
   EXPECT_OK(run(start_stopped_nodes()));

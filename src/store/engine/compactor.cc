@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/safety_rule.h"
+#include "runtime/cross_thread.h"
 
 namespace varve::store {
 
@@ -13,8 +14,8 @@ namespace {
 // to the store. Above max_boost it stops yielding.
 constexpr uint64_t growth_divisor_per_boost = 256;
 constexpr uint64_t max_boost = 16;
-// Waiting could save little of the cost of such a pack.
-constexpr uint64_t cheap_freed_bytes_per_copied_byte = 4;
+// The packs that are listed between two yields.
+constexpr size_t slice_pack_count = 1024;
 // Bounds the commit that a put can find ahead of it.
 constexpr uint64_t max_relocation_size = 2 * mebibyte;
 // The allowance is this fraction of the garbage that the compaction has freed.
@@ -47,7 +48,7 @@ std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
     const uint64_t freed_bytes = get_garbage_bytes(pack);
     const bool is_needed = garbage_bytes > max_garbage_ratio * total_bytes &&
                            freed_bytes > max_garbage_ratio * pack.file_size;
-    if (!is_needed && freed_bytes < cheap_freed_bytes_per_copied_byte * pack.live_bytes) continue;
+    if (!is_needed && !is_sparse_pack(pack.file_size, pack.live_bytes)) continue;
     victims.push_back(pack.pack_id);
     garbage_bytes -= freed_bytes;
     total_bytes -= freed_bytes;
@@ -89,14 +90,8 @@ Task<Status> Compactor::compact_packs(CompactionGoal goal, CompactionResult& res
   // Deleting these needs no space, and may free what the copies need.
   VARVE_CO_RETURN_IF_ERROR(co_await delete_dead_packs(result));
   VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await puncher_.punch_holes(result)));
-  std::vector<CompactionCandidate> candidates;
-  for (const PackId pack_id : table_.list_packs()) {
-    const PackState& pack = *table_.find_pack(pack_id);
-    if (pack.is_open || pack.live_count == 0) continue;
-    candidates.push_back({pack_id, pack.file_size, pack.live_bytes});
-  }
-  const std::vector<PackId> victims = select_victims(
-      std::move(candidates), select_garbage_ratio(options_, space_.get_usage(), goal));
+  const std::vector<PackId> victims =
+      co_await find_victims(select_garbage_ratio(options_, space_.get_usage(), goal));
   Status status;
   for (std::span<const PackId> rest = victims; !rest.empty();) {
     // The survivors of a group fill about one pack. A full store frees each victim at once.
@@ -116,14 +111,40 @@ Task<Status> Compactor::compact_packs(CompactionGoal goal, CompactionResult& res
   co_return status;
 }
 
+Task<std::vector<CompactionCandidate>> Compactor::list_closed_packs(bool lists_only_sparse) {
+  const auto find_next = [&](PackId pack_id) -> std::optional<PackId> {
+    if (!lists_only_sparse) return table_.find_next_pack(pack_id);
+    const auto next = table_.get_sparse_packs().upper_bound(pack_id);
+    return next == table_.get_sparse_packs().end() ? std::nullopt : std::optional(*next);
+  };
+  std::vector<CompactionCandidate> packs;
+  packs.reserve(lists_only_sparse ? table_.get_sparse_packs().size() : table_.get_pack_count());
+  for (auto id = find_next(PackId{}); id; id = find_next(*id)) {
+    const PackState& pack = *table_.find_pack(*id);
+    if (pack.is_open) continue;
+    packs.push_back({*id, pack.file_size, pack.live_bytes, pack.live_count});
+    if (packs.size() % slice_pack_count == 0) co_await yield_if_due(Priority::compaction);
+  }
+  co_return packs;
+}
+
+Task<std::vector<PackId>> Compactor::find_victims(double max_garbage_ratio) {
+  std::vector<CompactionCandidate> packs =
+      co_await list_closed_packs(table_.get_garbage_ratio() <= max_garbage_ratio);
+  if (packs.empty()) co_return std::vector<PackId>();
+  co_return co_await run_in_worker([packs = std::move(packs), max_garbage_ratio]() mutable {
+    std::erase_if(packs, [](const CompactionCandidate& pack) { return pack.live_count == 0; });
+    return select_victims(std::move(packs), max_garbage_ratio);
+  });
+}
+
 Task<Status> Compactor::delete_dead_packs(CompactionResult& result) {
   const Semaphore::Permit step = co_await step_mutex_.acquire();
   VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await close_pack_with_garbage()));
-  std::vector<PackId> pack_ids = table_.list_packs();
-  std::erase_if(pack_ids, [&](PackId pack_id) {
-    const PackState& pack = *table_.find_pack(pack_id);
-    return pack.is_open || pack.live_count > 0;
-  });
+  std::vector<PackId> pack_ids;
+  for (const CompactionCandidate& pack : co_await list_closed_packs(/*lists_only_sparse=*/true)) {
+    if (pack.live_count == 0) pack_ids.push_back(pack.pack_id);
+  }
   co_return co_await delete_packs(std::move(pack_ids), result);
 }
 

@@ -12,6 +12,7 @@ struct CompactionCandidate {
   PackId pack_id{};
   uint64_t file_size = 0;
   uint64_t live_bytes = 0;
+  uint32_t live_count = 0;
 };
 
 // Returns the packs to compact, best first: all that are nearly empty, and others until at most
@@ -50,6 +51,8 @@ class Compactor {
 
  private:
   Task<Status> compact_packs(CompactionGoal goal, CompactionResult& result);
+  Task<std::vector<CompactionCandidate>> list_closed_packs(bool lists_only_sparse);
+  Task<std::vector<PackId>> find_victims(double max_garbage_ratio);
   Task<Status> compact_group(std::span<const PackId> pack_ids, CompactionResult& result);
   Task<Status> delete_dead_packs(CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);

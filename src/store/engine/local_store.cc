@@ -81,6 +81,8 @@ Task<Result<std::unique_ptr<LocalStore>>> LocalStore::open(Runtime& runtime,
   components->writer.start(next_pack_id);
   VARVE_CO_RETURN_IF_ERROR(co_await components->space.refresh());
   co_await components->put_marks.load();
+  // The packs that the marks name may be lost, and a new one with such an id would count as old.
+  components->writer.skip_to_pack(components->put_marks.get_first_unnamed_pack());
   components->tasks.spawn(components->run_space_polls());
   components->tasks.spawn(components->run_cleanups());
   components->tasks.spawn(components->run_index_rebuilds());

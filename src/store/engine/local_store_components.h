@@ -77,7 +77,7 @@ struct LocalStore::Components {
   RecordFinder finder{index_reader, reader};
   PackWriter writer{options, files, table, index_writer, device};
   SpaceManager space{options, files, table, index_writer, writer};
-  PackList pack_list{files, table, space};
+  PackList pack_list{options, files, table, space};
   StoreRecovery recovery{files, table, pack_list, index_writer, reader};
   PutMarks put_marks{files, table, space};
   UnusedKeys& unused_keys = put_marks.get_unused_keys();

@@ -152,9 +152,11 @@ std::vector<PartitionSize> LocalStore::estimate_partition_sizes() const {
 Task<Result<LossReport>> LocalStore::scrub(uint64_t bytes_per_second) {
   if (bytes_per_second == 0) co_return absl::InvalidArgumentError("bytes_per_second is zero");
   Status status;
-  for (const PackId pack_id : components_->table.list_packs()) {
+  const PackTable& table = components_->table;
+  const PackId last_id = table.get_last_pack_id();
+  for (auto id = table.find_next_pack(); id && *id <= last_id; id = table.find_next_pack(*id)) {
     VARVE_CO_RETURN_IF_ERROR(get_device_status());
-    status.Update(co_await components_->scrub_pack(pack_id, bytes_per_second));
+    status.Update(co_await components_->scrub_pack(*id, bytes_per_second));
   }
   VARVE_CO_RETURN_IF_ERROR(status);
   co_return take_loss_report();

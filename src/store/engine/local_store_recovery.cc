@@ -42,14 +42,14 @@ Task<Result<PackId>> StoreRecovery::recover() {
     VARVE_CO_ASSIGN_OR_RETURN(auto entries, co_await read);
     VARVE_CO_RETURN_IF_ERROR(co_await index_pack(pack_id, std::move(entries)));
   }
+  pack_list_.finish_recovery();
   // From now on, a missing object of these packs is known to be damaged rather than torn. Saving
   // a loss is left to the cleanup, so that a crash before it is reported finds it again.
   if (!table_.has_losses()) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await table_.save()));
   co_return std::max({get_next(highest_pack_id), first_unindexed_pack, files_.get_first_pack_id()});
 }
 
-Task<Result<PackList::PackLengths>> StoreRecovery::measure_packs(
-    std::map<uint64_t, size_t>& pack_files) {
+Task<Result<PackList::PackLengths>> StoreRecovery::measure_packs(FileDirectories& pack_files) {
   const std::vector<std::pair<uint64_t, size_t>> packs(pack_files.begin(), pack_files.end());
   PackList::PackLengths lengths;
   const auto measure_pack = [&](size_t index) -> Task<Status> {
@@ -71,8 +71,8 @@ Task<Result<PackList::PackLengths>> StoreRecovery::measure_packs(
 }
 
 Task<Status> StoreRecovery::check_pack_lengths(const PackList::PackLengths& lengths,
-                                               const std::set<PackId>& saved_ids) {
-  const PackList::PackLengths& listed_lengths = pack_list_.get_saved_lengths();
+                                               const absl::btree_set<PackId>& saved_ids) {
+  const PackList::PackLengths& listed_lengths = pack_list_.get_lengths();
   for (const auto& [pack_id, listed_length] : listed_lengths) {
     const auto file = lengths.find(pack_id);
     if (saved_ids.contains(pack_id) || (file != lengths.end() && file->second >= listed_length)) {
@@ -81,8 +81,8 @@ Task<Status> StoreRecovery::check_pack_lengths(const PackList::PackLengths& leng
     spdlog::warn("pack_id={} is missing or shorter than length={}", pack_id, listed_length);
     table_.report_unknown_loss();
   }
-  for (const PackId pack_id : table_.list_packs()) {
-    const uint64_t length = lengths.at(pack_id);
+  for (const auto& [pack_id, length] : lengths) {
+    if (table_.find_pack(pack_id) == nullptr) continue;
     table_.set_pack_length(pack_id, length);
     const auto listed = listed_lengths.find(pack_id);
     if (length < table_.find_pack(pack_id)->file_size ||
@@ -125,10 +125,10 @@ Task<Result<bool>> StoreRecovery::has_footer(PackId pack_id) {
 
 Task<Status> StoreRecovery::rebuild_index() {
   VARVE_CO_RETURN_IF_ERROR(co_await index_.reset());
-  for (const PackId pack_id : table_.list_packs()) {
-    if (table_.find_pack(pack_id)->is_open) continue;
-    VARVE_CO_ASSIGN_OR_RETURN(auto entries, co_await reader_.read_live_entries(pack_id));
-    VARVE_CO_RETURN_IF_ERROR(co_await index_pack(pack_id, std::move(entries)));
+  for (auto id = table_.find_next_pack(); id; id = table_.find_next_pack(*id)) {
+    if (table_.find_pack(*id)->is_open) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(auto entries, co_await reader_.read_live_entries(*id));
+    VARVE_CO_RETURN_IF_ERROR(co_await index_pack(*id, std::move(entries)));
   }
   co_return Status();
 }
@@ -156,9 +156,9 @@ Task<Result<std::vector<IndexEntry>>> StoreRecovery::adopt_pack(PackId pack_id,
   table_.extend_pack(pack_id, listing.entries, listing.file_size);
   table_.close_pack(pack_id);
   // An extent that was synced when the list was saved cannot be torn.
-  const auto listed = pack_list_.get_saved_lengths().find(pack_id);
+  const auto listed = pack_list_.get_lengths().find(pack_id);
   listing.has_damage |=
-      listed != pack_list_.get_saved_lengths().end() && listing.intact_length < listed->second;
+      listed != pack_list_.get_lengths().end() && listing.intact_length < listed->second;
   if (listing.has_damage) table_.report_unknown_loss();
   for (uint32_t ordinal = 0; ordinal < listing.entries.size(); ++ordinal) {
     const PackEntry& entry = listing.entries[ordinal];

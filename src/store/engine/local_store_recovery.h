@@ -22,10 +22,10 @@ class StoreRecovery {
 
  private:
   // Returns the lengths of pack_files, and removes those that cannot be opened from it.
-  Task<Result<PackList::PackLengths>> measure_packs(std::map<uint64_t, size_t>& pack_files);
+  Task<Result<PackList::PackLengths>> measure_packs(FileDirectories& pack_files);
   // Reports the packs that are missing or shorter than they were. saved_ids have a saved state.
   Task<Status> check_pack_lengths(const PackList::PackLengths& lengths,
-                                  const std::set<PackId>& saved_ids);
+                                  const absl::btree_set<PackId>& saved_ids);
   // Adds a pack that the saved table lacks, and returns its live entries.
   Task<Result<std::vector<IndexEntry>>> adopt_pack(PackId pack_id, size_t directory_index);
   Task<Result<bool>> has_footer(PackId pack_id);

@@ -21,6 +21,7 @@ enum class MarkRecordKind : uint32_t {
   unused_key = 9,
   used_key = 10,
   rollback_epoch = 11,
+  last_old_pack = 12,
 };
 
 // An append-only file of records, written by group commit. It never takes the space that puts need:

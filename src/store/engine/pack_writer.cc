@@ -25,10 +25,9 @@ Task<Status> CommitSet::wait_until_durable() {
 
 void PackWriter::start(PackId next_pack_id) {
   next_pack_id_ = next_pack_id;
-  if (const std::vector<PackId> pack_ids = table_.list_packs(); !pack_ids.empty()) {
-    newest_pack_ = pack_ids.back();
-    newest_object_count_ = table_.find_pack(newest_pack_)->object_count;
-  }
+  newest_pack_ = table_.get_last_pack_id();
+  if (const PackState* pack = table_.find_pack(newest_pack_))
+    newest_object_count_ = pack->object_count;
   tasks_.spawn(run_commits());
 }
 

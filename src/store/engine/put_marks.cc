@@ -22,8 +22,8 @@ Task<> PutMarks::load() {
   const auto visit_record = std::bind_front(&PutMarks::load_record, this);
   const Status status = co_await file_.load(visit_record);
   if (status.ok() && is_rule_enforced("store.restart_marks_new_locations")) {
-    for (const PackId pack_id : table_.list_packs()) {
-      table_.mark_tail({pack_id, get_old_object_count(pack_id)});
+    for (auto id = table_.find_next_pack(last_old_pack_); id; id = table_.find_next_pack(*id)) {
+      table_.mark_tail({*id, get_old_object_count(*id)});
     }
   }
   if (!status.ok()) {
@@ -44,6 +44,10 @@ Task<bool> PutMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
   }
   if (kind == MarkRecordKind::rollback_epoch) {
     rollback_epoch_ = GcEpoch{words.front()};
+    co_return true;
+  }
+  if (kind == MarkRecordKind::last_old_pack) {
+    last_old_pack_ = static_cast<PackId>(words.front());
     co_return true;
   }
   if (kind == MarkRecordKind::unused_key || kind == MarkRecordKind::used_key) {
@@ -94,13 +98,18 @@ void PutMarks::restart_file() {
   old_object_counts_.clear();
   unused_keys_.clear();
   std::vector<uint64_t> words;
-  for (const PackId pack_id : table_.list_packs()) {
-    const uint32_t object_count = table_.find_pack(pack_id)->object_count;
-    old_object_counts_[pack_id] = object_count;
-    words.push_back(encode_position(pack_id, object_count));
+  // Only the last pack and the id before it, which is for survivors, can still receive objects.
+  const uint32_t growing_id_count = is_rule_enforced("store.open_packs_are_not_old") ? 2 : 0;
+  last_old_pack_ = static_cast<PackId>(
+      subtract_saturating(get_value(table_.get_last_pack_id()), growing_id_count));
+  for (auto id = table_.find_next_pack(last_old_pack_); id; id = table_.find_next_pack(*id)) {
+    const uint32_t object_count = table_.find_pack(*id)->object_count;
+    old_object_counts_[*id] = object_count;
+    words.push_back(encode_position(*id, object_count));
   }
   file_.restart();
   append_epoch_record();
+  file_.append(MarkRecordKind::last_old_pack, std::array{uint64_t{get_value(last_old_pack_)}});
   file_.append(MarkRecordKind::old_packs, words);
 }
 
@@ -112,7 +121,12 @@ void PutMarks::append_epoch_record() {
   }
 }
 
+PackId PutMarks::get_first_unnamed_pack() const {
+  return get_next(old_object_counts_.empty() ? last_old_pack_ : old_object_counts_.rbegin()->first);
+}
+
 uint32_t PutMarks::get_old_object_count(PackId pack_id) const {
+  if (pack_id <= last_old_pack_) return max_pack_object_count;
   const auto pack = old_object_counts_.find(pack_id);
   return pack == old_object_counts_.end() ? 0 : pack->second;
 }

@@ -16,6 +16,8 @@ class PutMarks {
 
   // Call it once, when the table is recovered.
   Task<> load();
+  // No record refers to this pack or a later one.
+  PackId get_first_unnamed_pack() const;
   // No earlier process knew of an epoch after start_revision.
   void set_start_revision(GcEpoch start_revision);
   // A newer epoch clears all marks.
@@ -58,7 +60,9 @@ class PutMarks {
   // In this and earlier epochs, every object counts as marked.
   GcEpoch all_marked_epoch_ = every_epoch;
   GcEpoch rollback_epoch_{};
-  absl::flat_hash_map<PackId, uint32_t> old_object_counts_;
+  // All objects are old in the packs through last_old_pack_, and these many in later ones.
+  PackId last_old_pack_{};
+  std::map<PackId, uint32_t> old_object_counts_;
   std::vector<uint64_t> unsaved_locations_;
   uint64_t marked_count_ = 0;  // The old locations that were marked in this epoch.
   PutMarkPosition durable_position_;

@@ -64,10 +64,15 @@ uint64_t select_first_pack_number(uint64_t highest_number,
   }
 }
 
+std::string_view get_file_prefix(FileKind kind) {
+  constexpr std::array prefixes{"identity",    "ballast", "temporary", "manifest", "table",
+                                "run",         "pack",    "journal",   "marks",    "list",
+                                "replacement", "range",   "list"};
+  return prefixes.at(get_value(kind));
+}
+
 std::string format_file_name(FileKind kind, uint64_t number) {
-  constexpr std::array prefixes{"identity", "ballast", "temporary", "manifest", "table",      "run",
-                                "pack",     "journal", "marks",     "list",     "replacement"};
-  return fmt::format("{}-{:010}", prefixes.at(get_value(kind)), number);
+  return fmt::format("{}-{:010}", get_file_prefix(kind), number);
 }
 
 Buffer copy_to_aligned_buffer(ByteSpan bytes) {
@@ -153,8 +158,9 @@ Task<Status> StoreFiles::open() {
     }
     if (index == 0 && !is_new) continue;
     // Derived files are valid only in the first directory of an unchanged set.
-    for (const FileKind kind : {FileKind::manifest, FileKind::table, FileKind::run,
-                                FileKind::reserve_file, FileKind::marks, FileKind::pack_list}) {
+    for (const FileKind kind :
+         {FileKind::manifest, FileKind::table, FileKind::run, FileKind::reserve_file,
+          FileKind::marks, FileKind::pack_list, FileKind::pack_list_range}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
     if (!is_new || space_.size() == 1) continue;
@@ -231,7 +237,8 @@ Task<Result<std::vector<uint64_t>>> StoreFiles::list_directory(FileKind kind,
   std::vector<uint64_t> numbers;
   for (const std::string& name : names) {
     uint32_t number = 0;
-    if (absl::SimpleAtoi(name.substr(name.find('-') + 1), &number) &&
+    if (name.starts_with(get_file_prefix(kind)) &&
+        absl::SimpleAtoi(name.substr(name.find('-') + 1), &number) &&
         name == format_file_name(kind, number)) {
       numbers.push_back(number);
     }
@@ -239,8 +246,8 @@ Task<Result<std::vector<uint64_t>>> StoreFiles::list_directory(FileKind kind,
   co_return numbers;
 }
 
-Task<Result<std::map<uint64_t, size_t>>> StoreFiles::list_files(FileKind kind) {
-  std::map<uint64_t, size_t> files;
+Task<Result<FileDirectories>> StoreFiles::list_files(FileKind kind) {
+  FileDirectories files;
   for (size_t index = 0; index < space_.size(); ++index) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_directory(kind, index));
     for (const uint64_t number : numbers) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 
 #include "base/ids.h"
@@ -23,8 +25,13 @@ enum class FileKind : uint32_t {
   journal,  // Only earlier releases write it.
   marks,
   pack_list,
-  replacement
+  replacement,
+  pack_list_range,
+  ranged_pack_list,  // It has the name of a pack_list, which only earlier releases write.
 };
+
+// Maps file numbers to the indexes of their directories.
+using FileDirectories = absl::btree_map<uint64_t, size_t>;
 
 // Wraps the contents of an identity, manifest or table file in a versioned, checksummed envelope,
 // padded for direct I/O.
@@ -56,8 +63,7 @@ class StoreFiles {
   Task<Status> clear_replacement_flag();
   // No new pack has a lower id.
   PackId get_first_pack_id() const { return static_cast<PackId>(first_pack_number_); }
-  // Maps the number of each file of kind to the index of its directory.
-  Task<Result<std::map<uint64_t, size_t>>> list_files(FileKind kind);
+  Task<Result<FileDirectories>> list_files(FileKind kind);
 
   Task<Result<std::unique_ptr<File>>> open_file(FileKind kind, uint64_t number,
                                                 size_t directory_index = 0);

@@ -25,19 +25,21 @@ struct SavedPack {
   uint64_t live_bytes;
 };
 
+void encode_pack_state(PackId pack_id, const PackState& pack, ByteWriter& writer) {
+  writer.write(SavedPack{.pack_id = pack_id,
+                         .object_count = pack.object_count,
+                         .live_count = pack.live_count,
+                         .word_count = static_cast<uint32_t>(pack.deleted.words.size()),
+                         .file_size = pack.file_size,
+                         .live_bytes = pack.live_bytes});
+  writer.write_bytes(std::as_bytes(std::span(pack.deleted.words)));
+}
+
 }  // namespace
 
 Buffer encode_pack_states(const PackStates& packs) {
   ByteWriter writer;
-  for (const auto& [pack_id, pack] : packs) {
-    writer.write(SavedPack{.pack_id = pack_id,
-                           .object_count = pack.object_count,
-                           .live_count = pack.live_count,
-                           .word_count = static_cast<uint32_t>(pack.deleted.words.size()),
-                           .file_size = pack.file_size,
-                           .live_bytes = pack.live_bytes});
-    writer.write_bytes(std::as_bytes(std::span(pack.deleted.words)));
-  }
+  for (const auto& [pack_id, pack] : packs) encode_pack_state(pack_id, pack, writer);
   return writer.to_buffer();
 }
 
@@ -62,8 +64,8 @@ Result<PackStates> decode_pack_states(ByteSpan payload) {
   return packs;
 }
 
-Task<Result<std::set<PackId>>> PackTable::load(const std::map<uint64_t, size_t>& pack_files) {
-  std::set<PackId> saved_ids;
+Task<Result<absl::btree_set<PackId>>> PackTable::load(const FileDirectories& pack_files) {
+  absl::btree_set<PackId> saved_ids;
   VARVE_CO_ASSIGN_OR_RETURN(const auto groups, co_await files_.list_files(FileKind::table));
   for (const auto& [group_number, directory_index] : groups) {
     if (group_number == loss_marker_number) {
@@ -88,8 +90,7 @@ Task<Result<std::set<PackId>>> PackTable::load(const std::map<uint64_t, size_t>&
         continue;
       }
       pack.directory_index = file->second;
-      update_totals(pack, 1);
-      packs_[pack_id] = std::move(pack);
+      if (find_pack(pack_id) == nullptr) insert_pack(pack_id, std::move(pack));
     }
   }
   co_return saved_ids;
@@ -133,67 +134,100 @@ Task<Status> PackTable::update_loss_marker() {
 }
 
 Task<Status> PackTable::save_group(uint32_t group_number) {
-  PackStates packs;
-  for (uint32_t index = 0; index < packs_per_group; ++index) {
-    const PackId pack_id{group_number * packs_per_group + index};
-    const PackState* pack = find_pack(pack_id);
-    if (pack != nullptr && !pack->is_open) packs.emplace(pack_id, *pack);
+  ByteWriter writer;
+  for (auto pack_id = pack_ids_.lower_bound(PackId{group_number * packs_per_group});
+       pack_id != pack_ids_.end() && get_value(*pack_id) / packs_per_group == group_number;
+       ++pack_id) {
+    PackState& pack = get_pack(*pack_id);
+    pack.is_dirty = false;
+    if (!pack.is_open) encode_pack_state(*pack_id, pack, writer);
   }
-  if (packs.empty()) return files_.remove_file(FileKind::table, group_number);
-  return files_.save_envelope(FileKind::table, group_number, encode_pack_states(packs));
+  if (writer.size() == 0) return files_.remove_file(FileKind::table, group_number);
+  return files_.save_envelope(FileKind::table, group_number, writer.to_buffer());
+}
+
+void PackTable::insert_pack(PackId pack_id, PackState pack) {
+  VARVE_CHECK(pack_ids_.insert(pack_id).second, "pack_id={} exists", pack_id);
+  update_totals(pack, 1);
+  if (pack.is_sparse()) sparse_packs_.insert(pack_id);
+  changed_packs_.insert(pack_id);
+  pack_maps_[get_map_index(pack_id)][pack_id] = std::move(pack);
+}
+
+template <typename Function>
+void PackTable::update_pack(PackId pack_id, PackState& pack, Function change) {
+  const bool was_sparse = pack.is_sparse();
+  update_totals(pack, -1);
+  change(pack);
+  update_totals(pack, 1);
+  if (was_sparse && !pack.is_sparse()) sparse_packs_.erase(pack_id);
+  if (!was_sparse && pack.is_sparse()) sparse_packs_.insert(pack_id);
+  if (!pack.is_open && !std::exchange(pack.is_dirty, true)) set_dirty(pack_id);
 }
 
 void PackTable::open_pack(PackId pack_id, size_t directory_index) {
-  const PackState pack{.directory_index = directory_index, .is_open = true};
-  VARVE_CHECK(packs_.emplace(pack_id, pack).second, "pack_id={} exists", pack_id);
+  insert_pack(pack_id, {.directory_index = directory_index, .is_open = true});
 }
 
 void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
                             uint64_t file_size) {
-  PackState& pack = packs_.at(pack_id);
-  update_totals(pack, -1);
-  pack.object_count += entries.size();
-  pack.live_count += entries.size();
-  for (const PackEntry& entry : entries) pack.live_bytes += get_packed_size(entry.stored_size);
-  pack.file_size = pack.length = file_size;
-  update_totals(pack, 1);
+  update_pack(pack_id, get_pack(pack_id), [&](PackState& pack) {
+    pack.object_count += entries.size();
+    pack.live_count += entries.size();
+    for (const PackEntry& entry : entries) pack.live_bytes += get_packed_size(entry.stored_size);
+    pack.file_size = pack.length = file_size;
+  });
+  changed_packs_.insert(pack_id);
 }
 
 void PackTable::close_pack(PackId pack_id) {
-  packs_.at(pack_id).is_open = false;
-  set_dirty(pack_id);
+  update_pack(pack_id, get_pack(pack_id), [](PackState& pack) { pack.is_open = false; });
+  changed_packs_.insert(pack_id);
 }
 
 void PackTable::shrink_pack(PackId pack_id, uint64_t hole_size) {
-  packs_.at(pack_id).file_size -= hole_size;
-  file_bytes_ -= hole_size;
-  set_dirty(pack_id);
+  update_pack(pack_id, get_pack(pack_id), [&](PackState& pack) { pack.file_size -= hole_size; });
 }
 
 void PackTable::erase_pack(PackId pack_id) {
-  update_totals(packs_.at(pack_id), -1);
-  packs_.erase(pack_id);
+  update_totals(get_pack(pack_id), -1);
+  pack_maps_[get_map_index(pack_id)].erase(pack_id);
+  pack_ids_.erase(pack_id);
+  sparse_packs_.erase(pack_id);
+  changed_packs_.insert(pack_id);
   set_dirty(pack_id);
 }
 
-std::vector<PackId> PackTable::list_packs() const {
-  std::vector<PackId> pack_ids;
-  pack_ids.reserve(packs_.size());
-  for (const auto& [pack_id, pack] : packs_) pack_ids.push_back(pack_id);
-  std::ranges::sort(pack_ids);
-  return pack_ids;
+std::optional<PackId> PackTable::find_next_pack(PackId pack_id) const {
+  const auto next = pack_ids_.upper_bound(pack_id);
+  return next == pack_ids_.end() ? std::nullopt : std::optional(*next);
+}
+
+std::optional<PackId> PackTable::take_changed_pack() {
+  if (changed_packs_.empty()) return std::nullopt;
+  return changed_packs_.extract(changed_packs_.begin()).value();
+}
+
+PackState* PackTable::find_live_pack(const Location& location) {
+  PackMap& packs = pack_maps_[get_map_index(location.pack_id)];
+  const auto iterator = packs.find(location.pack_id);
+  if (iterator == packs.end()) return nullptr;
+  PackState& pack = iterator->second;
+  const bool is_live =
+      location.ordinal < pack.object_count && !pack.deleted.contains(location.ordinal);
+  return is_live ? &pack : nullptr;
 }
 
 void PackTable::mark_deleted(const Location& location) {
-  if (!is_live(location)) return;
-  PackState& pack = packs_.at(location.pack_id);
-  update_totals(pack, -1);
-  pack.deleted.insert(location.ordinal, pack.object_count);
-  pack.live_bytes -= std::min(pack.live_bytes, get_packed_size(location.stored_size));
-  // The size of a damaged object may be unknown, which leaves a remainder.
-  if (--pack.live_count == 0) pack.live_bytes = 0;
-  update_totals(pack, 1);
-  set_dirty(location.pack_id);
+  PackState* const live_pack = find_live_pack(location);
+  if (live_pack == nullptr) return;
+  update_pack(location.pack_id, *live_pack, [&](PackState& pack) {
+    pack.deleted.insert(location.ordinal, pack.object_count);
+    pack.live_bytes -= std::min(pack.live_bytes, get_packed_size(location.stored_size));
+    // The size of a damaged object may be unknown, which leaves a remainder.
+    if (--pack.live_count == 0) pack.live_bytes = 0;
+  });
+  if (live_pack->live_count == 0) changed_packs_.insert(location.pack_id);
 }
 
 void PackTable::mark_damaged_deleted(const Hash& hash, const Location& location) {
@@ -223,14 +257,14 @@ void PackTable::supersede(const Location& old_location, const Location& new_loca
 void PackTable::mark(const Location& location) {
   // A root that is published during this epoch is invisible to the epoch's walk, so only this mark
   // protects the objects that it refers to.
-  if (!is_live(location) || !is_rule_enforced("store.mark_on_put_and_probe")) return;
-  PackState& pack = packs_.at(location.pack_id);
-  if (std::exchange(pack.marked_epoch, epoch_) != epoch_) pack.marked = {};
-  pack.marked.insert(location.ordinal, pack.object_count);
+  PackState* const pack = find_live_pack(location);
+  if (pack == nullptr || !is_rule_enforced("store.mark_on_put_and_probe")) return;
+  if (std::exchange(pack->marked_epoch, epoch_) != epoch_) pack->marked = {};
+  pack->marked.insert(location.ordinal, pack->object_count);
 }
 
 void PackTable::mark_tail(const Location& first) {
-  PackState& pack = packs_.at(first.pack_id);
+  PackState& pack = get_pack(first.pack_id);
   if (first.ordinal >= pack.object_count) return;
   if (std::exchange(pack.marked_epoch, epoch_) != epoch_) pack.marked = {};
   std::vector<uint64_t>& words = pack.marked.words;
@@ -253,6 +287,9 @@ void PackTable::update_totals(const PackState& pack, int64_t sign) {
   live_count_ += sign * pack.live_count;
   live_bytes_ += sign * pack.live_bytes;
   file_bytes_ += sign * pack.file_size;
+  if (pack.is_open || pack.live_count == 0) return;
+  compactable_bytes_ += sign * pack.file_size;
+  garbage_bytes_ += sign * pack.get_garbage_bytes();
 }
 
 }  // namespace varve::store

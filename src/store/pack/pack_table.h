@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <set>
@@ -30,9 +31,18 @@ struct OrdinalSet {
   std::vector<uint64_t> words;
 };
 
+// True if copying the live objects frees four times their bytes, so that waiting saves little.
+inline bool is_sparse_pack(uint64_t file_size, uint64_t live_bytes) {
+  return file_size >= 5 * live_bytes;
+}
+
 struct PackState {
+  uint64_t get_garbage_bytes() const { return subtract_saturating(file_size, live_bytes); }
+  bool is_sparse() const { return !is_open && is_sparse_pack(file_size, live_bytes); }
+
   size_t directory_index = 0;
   bool is_open = false;
+  bool is_dirty = false;      // Its group is due to be saved.
   uint32_t object_count = 0;  // The ordinals below it are inside the synced length.
   uint32_t live_count = 0;
   uint64_t file_size = 0;  // Without holes.
@@ -57,9 +67,9 @@ class PackTable {
  public:
   explicit PackTable(StoreFiles& files) : files_(files) {}
 
-  // Loads the saved states of pack_files, which maps pack numbers to directory indexes. Returns
-  // the ids of all saved states, and has reported the loss of those without a file.
-  Task<Result<std::set<PackId>>> load(const std::map<uint64_t, size_t>& pack_files);
+  // Loads the saved states of pack_files. Returns the ids of all saved states, and has reported the
+  // loss of those without a file.
+  Task<Result<absl::btree_set<PackId>>> load(const FileDirectories& pack_files);
   // Makes every earlier change to a closed pack durable.
   Task<Status> save();
 
@@ -68,15 +78,28 @@ class PackTable {
   void extend_pack(PackId pack_id, std::span<const PackEntry> entries, uint64_t file_size);
   void close_pack(PackId pack_id);
   // Completes a state that load has returned.
-  void set_pack_length(PackId pack_id, uint64_t length) { packs_.at(pack_id).length = length; }
+  void set_pack_length(PackId pack_id, uint64_t length) { get_pack(pack_id).length = length; }
   void shrink_pack(PackId pack_id, uint64_t hole_size);
   void erase_pack(PackId pack_id);
   // The result is valid until the next open_pack or erase_pack.
   const PackState* find_pack(PackId pack_id) const {
-    const auto iterator = packs_.find(pack_id);
-    return iterator == packs_.end() ? nullptr : &iterator->second;
+    const PackMap& packs = pack_maps_[get_map_index(pack_id)];
+    const auto iterator = packs.find(pack_id);
+    return iterator == packs.end() ? nullptr : &iterator->second;
   }
-  std::vector<PackId> list_packs() const;
+  // Returns the lowest id after pack_id, or nullopt. A loop over all packs uses it, and yields.
+  std::optional<PackId> find_next_pack(PackId pack_id = {}) const;
+  size_t get_pack_count() const { return pack_ids_.size(); }
+  // Returns PackId{} if there is no pack.
+  PackId get_last_pack_id() const { return pack_ids_.empty() ? PackId{} : *pack_ids_.rbegin(); }
+  // The packs for which is_sparse holds, which include the closed ones without a live object.
+  const absl::btree_set<PackId>& get_sparse_packs() const { return sparse_packs_; }
+  // The share of garbage in the closed packs that have live objects.
+  double get_garbage_ratio() const {
+    return static_cast<double>(garbage_bytes_) / std::max<double>(compactable_bytes_, 1);
+  }
+  // Returns, once, a pack that was added, extended, closed or erased, or has lost its last object.
+  std::optional<PackId> take_changed_pack();
 
   bool is_live(const Location& location) const {
     return !has_ordinal(get_deletion_word(location), location.ordinal);
@@ -137,10 +160,23 @@ class PackTable {
   uint64_t get_file_bytes() const { return file_bytes_; }
   // An upper bound: two bits per object.
   uint64_t get_memory_bytes() const {
-    return packs_.size() * sizeof(PackState) + ordinal_count_ / 4;
+    return pack_ids_.size() * sizeof(PackState) + ordinal_count_ / 4;
   }
 
  private:
+  using PackMap = absl::flat_hash_map<PackId, PackState>;
+
+  // One map of a million packs would occupy the event loop for 50 ms whenever it is rehashed.
+  static constexpr size_t pack_map_count = 61;
+
+  static size_t get_map_index(PackId pack_id) { return get_value(pack_id) % pack_map_count; }
+  PackState& get_pack(PackId pack_id) { return pack_maps_[get_map_index(pack_id)].at(pack_id); }
+  // Returns null unless location is live.
+  PackState* find_live_pack(const Location& location);
+  void insert_pack(PackId pack_id, PackState pack);
+  // Applies change(pack), and updates everything that is derived from it.
+  template <typename Function>
+  void update_pack(PackId pack_id, PackState& pack, Function change);
   // Returns a word in which the bit of location's ordinal is set unless it is live.
   const uint64_t& get_deletion_word(const Location& location) const {
     static constexpr uint64_t full_word = UINT64_MAX;
@@ -155,7 +191,10 @@ class PackTable {
   void update_totals(const PackState& pack, int64_t sign);
 
   StoreFiles& files_;
-  absl::flat_hash_map<PackId, PackState> packs_;
+  std::array<PackMap, pack_map_count> pack_maps_;
+  absl::btree_set<PackId> pack_ids_;
+  absl::btree_set<PackId> sparse_packs_;
+  absl::btree_set<PackId> changed_packs_;
   std::set<uint32_t> dirty_groups_;
   Semaphore save_mutex_{1};
   GcEpoch epoch_{};
@@ -169,6 +208,8 @@ class PackTable {
   uint64_t live_count_ = 0;
   uint64_t live_bytes_ = 0;
   uint64_t file_bytes_ = 0;
+  uint64_t compactable_bytes_ = 0;  // The divisor of get_garbage_ratio.
+  uint64_t garbage_bytes_ = 0;
 };
 
 }  // namespace varve::store

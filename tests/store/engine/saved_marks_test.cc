@@ -83,6 +83,19 @@ TEST(SavedMarksTest, KeepsTheNewObjectsOfAnEarlierProcess) {
   });
 }
 
+TEST(SavedMarksTest, KeepsTheNewObjectsOfAPackThatWasOpenWhenTheEpochBegan) {
+  expect_mark_rule("store.open_packs_are_not_old", [](MarkScenario& scenario) {
+    VARVE_RETURN_IF_ERROR(scenario.restart_after_power_loss());
+    VARVE_RETURN_IF_ERROR(scenario.put({200}));
+    scenario.epoch = get_next(scenario.epoch);
+    VARVE_RETURN_IF_ERROR(scenario.put({201}));
+    VARVE_RETURN_IF_ERROR(scenario.restart_after_power_loss());
+    VARVE_RETURN_IF_ERROR(scenario.complete_and_sweep());
+    VARVE_RETURN_IF_ERROR(scenario.verify_absent({199, 200}));
+    return scenario.verify_present({201});
+  });
+}
+
 TEST(SavedMarksTest, WritesNoRecordForNewObjectsOrAfterTheCycle) {
   MarkScenario scenario;
   const auto get_file_size = [&] {
