@@ -12,6 +12,7 @@ Generated by `scripts/index-journal`.
 | [Compaction by cost and benefit](decisions/compaction.md) | 2027-01-08 | current |
 | [Stripes or copies by default](decisions/default-layout.md) | 2027-01-09 | current |
 | [Direct reads, and scans that bypass the cache](decisions/direct-reads-and-scans.md) | 2027-01-08 | current |
+| [Drop lists](decisions/drop-lists.md) | 2027-01-10 | current |
 | [Durable offsets are recorded before each root](decisions/durable-offsets.md) | 2027-01-10 | current |
 | [No periodic work follows the number of packs](decisions/pack-list-in-ranges.md) | 2027-01-10 | current |
 | [Reading stripes](decisions/reading-stripes.md) | 2027-01-09 | current |

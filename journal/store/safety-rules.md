@@ -41,16 +41,18 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `stripe.stale_table_is_refused` | `store_cluster`: `FormerMembersRefuseAStaleWriter` | [stripes](decisions/stripes.md) |
 | Compaction drops no stripe or locator that is needed. | `stripe.put_probes_every_fragment`, `stripe.used_stripe_is_kept` | `store_cluster`: `DuplicateKeepsItsStripeThroughTheCycle` | [stripes](decisions/stripes.md) |
 | | `stripe.marks_are_of_current_epoch` | `store_cluster`: `MarksOfAnEarlierCycleDropNothing` | [stripes](decisions/stripes.md) |
-| | `stripe.drop_requires_retirement`, `stripe.used_locator_is_kept` | `store_cluster`: `RestartEndsRetirementAndPreventsTheDrop` | [stripes](decisions/stripes.md) |
-| | `stripe.group_change_prevents_drop` | `store_cluster`: `FragmentThatMovesAwayAndBackIsNotDropped` | [stripes-review](decisions/stripes-review.md) |
-| | `stripe.drop_requires_own_retirement` | `store_cluster`: `RetirementByAnotherCollectorPermitsNoDrop` | [stripes-review](decisions/stripes-review.md) |
+| | `stripe.start_loads_drop_lists` | `store_cluster`: `PutDoesNotRelyOnARetiredStripeAfterRestarts` | [drop-lists](decisions/drop-lists.md) |
+| | `stripe.verdict_requires_its_victims` | `store_cluster`: `CollectorWhoseListIsRemovedDropsNothing` | [drop-lists](decisions/drop-lists.md) |
+| | `stripe.group_change_prevents_drop` | `store_cluster`: `VerdictDropsNothingAfterAChangeOfItsGroup` | [drop-lists](decisions/drop-lists.md) |
+| | `stripe.absent_member_needs_synchronized_quorum` | `store_cluster`: `StripeIsKeptUnlessEnoughMembersAreSynchronized` | [drop-lists](decisions/drop-lists.md) |
+| | `stripe.used_locator_is_kept` | `store_cluster`: `LateRequestDropsNoLocatorThatAPutHasUsed` | [drop-lists](decisions/drop-lists.md) |
 | | `stripe.members_merge_marks` | `store_cluster`: `RolledBackMemberRegainsItsMark` | [stripes](decisions/stripes.md) |
 | | `stripe.drop_follows_copies` | `store_cluster`: `StripeIsKeptIfItsSurvivorsCannotBePut` | [stripes](decisions/stripes.md) |
 | | `stripe.absence_needs_every_node` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripes](decisions/stripes.md) |
 | A put's mark on a stripe survives rollbacks and handoffs. | `stripe.put_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringItsProbes` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.retirement_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
-| | `stripe.retire_at_every_member` | `store_cluster`: `RetirementFindsMarksOfMembersThatLackedTheirFragments` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
-| | `stripe.retire_in_two_rounds` | `store_cluster`: `RetirementFindsMarksThatMoveInAHandoff` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.used_stripe_is_kept` | `store_cluster`: `RetirementFindsMarksOfMembersThatLackedTheirFragments` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
+| | `stripe.inventory_needs_two_rounds` | `store_cluster`: `RetirementFindsMarksThatMoveInAHandoff` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.partial_listing_needs_synchronized_members` | `store_cluster`: `SuccessorsAwaitFormerMembersThatAreDown` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | A put leaves three locators of an unretired stripe. | `stripe.retired_fragment_fails_probe` | `store_cluster`: `PutDoesNotRelyOnARetiredStripe` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.found_locator_is_replicated` | `store_cluster`: `RetainedBlockKeepsThreeLocatorsThroughTheSweep` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |

@@ -156,12 +156,8 @@ Task<Status> GcCycle::collect_stripes() {
         std::ranges::find(cursors, get_value(id), &GcOpenCycle::StripeCursor::node_id);
     GcOpenCycle::StripeCursor& entry = position == cursors.end() ? *cursors.Add() : *position;
     entry.set_node_id(get_value(id));
-    GcJobRequest request;
+    GcJobRequest request = create_stripe_request();
     request.set_stripe_cursor(entry.cursor());
-    request.set_table_version(summary_.table_version());
-    request.set_has_all_live_blocks(writer_.get_record().open_cycle().has_all_live_blocks());
-    request.set_epoch(summary_.epoch());
-    request.set_is_thorough(cycle_.is_thorough());
     VARVE_CO_ASSIGN_OR_RETURN(
         auto response,
         co_await context_.rpc.call_with_message<GcStripeResponse>(
@@ -174,16 +170,50 @@ Task<Status> GcCycle::collect_stripes() {
       response.set_is_finished(true);
       response.set_error("space is short, and most nodes have finished");
     }
-    summary_.set_deleted_bytes(summary_.deleted_bytes() + response.deleted_bytes());
+    record_stripe_response(id, response);
     entry.set_cursor(response.is_finished() ? UINT64_MAX
                                             : std::max(entry.cursor(), response.cursor()));
-    if (!response.error().empty())
-      summary_.add_warnings(
-          fmt::format("node {} kept stripes with garbage: {}", id, response.error()));
     has_unsaved_cursor |= entry.cursor() != request.stripe_cursor();
     co_return response.is_finished();
   };
+  VARVE_CO_RETURN_IF_ERROR(co_await nodes_.run_on_returning_nodes(collect_on_node));
+  if (writer_.get_record().open_cycle().ends_early()) co_return Status();
+  std::set<uint32_t> failed_ids;
+  for (const GcOpenCycle::StripeCursor& entry : cursors) {
+    if (entry.cursor() != UINT64_MAX) failed_ids.insert(entry.node_id());
+  }
+  if (failed_ids.empty()) co_return Status();
+  co_return co_await collect_stripes_of_nodes(std::move(failed_ids));
+}
+
+// The groups of a node that fails during this step wait for the next cycle.
+Task<Status> GcCycle::collect_stripes_of_nodes(std::set<uint32_t> failed_ids) {
+  GcJobRequest request = create_stripe_request();
+  request.mutable_replaced_node_ids()->Add(failed_ids.begin(), failed_ids.end());
+  const auto collect_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await context_.rpc.call_with_message<GcStripeResponse>(
+            std::move(address), collect_stripes_method, request, options_.request_timeout));
+    record_stripe_response(id, response);
+    co_return response.is_finished();
+  };
   co_return co_await nodes_.run_on_returning_nodes(collect_on_node);
+}
+
+GcJobRequest GcCycle::create_stripe_request() {
+  GcJobRequest request;
+  request.set_epoch(summary_.epoch());
+  request.set_is_thorough(cycle_.is_thorough());
+  request.set_table_version(summary_.table_version());
+  request.set_has_all_live_blocks(writer_.get_record().open_cycle().has_all_live_blocks());
+  return request;
+}
+
+void GcCycle::record_stripe_response(NodeId id, const GcStripeResponse& response) {
+  summary_.set_deleted_bytes(summary_.deleted_bytes() + response.deleted_bytes());
+  if (response.error().empty()) return;
+  summary_.add_warnings(fmt::format("node {} kept stripes with garbage: {}", id, response.error()));
 }
 
 }  // namespace varve::gc

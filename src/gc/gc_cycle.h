@@ -25,6 +25,10 @@ class GcCycle {
   const GcSummary& get_summary() const { return summary_; }
 
  private:
+  // Has the other nodes collect the groups of failed_ids.
+  Task<Status> collect_stripes_of_nodes(std::set<uint32_t> failed_ids);
+  GcJobRequest create_stripe_request();
+  void record_stripe_response(NodeId id, const GcStripeResponse& response);
   // Returns the work of the cycle, including all that was saved before the call.
   Task<Result<GcWorkRecord>> load_current_work();
   // Adds to walk_errors_, and reloads work_.

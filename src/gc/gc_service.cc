@@ -154,8 +154,11 @@ Task<Result<GcSweepResponse>> GcService::poll_sweep(GcJobRequest request) {
 }
 
 Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest request) {
+  uint64_t job_id = request.epoch();
+  for (const uint32_t id : request.replaced_node_ids()) job_id = store::mix_bits(job_id + id);
   VARVE_CO_ASSIGN_OR_RETURN(GcStripeResponse response,
-                            co_await stripe_job_.poll(request.epoch(), collect_stripes(request)));
+                            co_await stripe_job_.poll(job_id, collect_stripes(request)));
+  if (!request.replaced_node_ids().empty()) co_return response;
   if (stripe_progress_.epoch == GcEpoch{request.epoch()})
     response.set_cursor(stripe_progress_.cursor);
   if (sampled_epoch_ != GcEpoch{request.epoch()} || !local_store_.get_usage().is_nearly_full) {
@@ -270,14 +273,19 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
     if (!request.has_all_live_blocks()) co_return false;
     co_return (co_await is_store_unchanged(context_.meta, version)).value_or(false);
   };
+  std::set<NodeId> replaced_ids;
+  for (const uint32_t id : request.replaced_node_ids()) replaced_ids.insert(NodeId{id});
+  const auto handle_cursor = [&](uint64_t cursor) {
+    if (replaced_ids.empty()) stripe_progress_ = {epoch, cursor};
+  };
   store::StripeCollector collector(
       context_, node.placement, node.peers, cluster_store_,
       {.epoch = epoch,
-       .initial_table_version = version,
        .find_live_blocks = std::bind_front(&GcService::find_live_blocks, this, epoch),
        .max_garbage_ratio = max_garbage_ratio,
+       .replaced_ids = replaced_ids,
        .cursor = request.stripe_cursor(),
-       .handle_cursor = [&](uint64_t cursor) { stripe_progress_ = {epoch, cursor}; },
+       .handle_cursor = handle_cursor,
        .handle_pass_end = [&] { sampled_epoch_ = epoch; },
        .has_all_live_blocks = has_all_live_blocks});
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();

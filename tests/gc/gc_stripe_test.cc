@@ -9,7 +9,6 @@
 #include "store/protocol/stripe_format.h"
 #include "store/stripe/stripe_collector.h"
 #include "store/stripe/stripe_node.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {
@@ -393,7 +392,7 @@ TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
   }
 }
 
-// Two collectors cannot reach each other, and retry after the other three have finished.
+// One collector reaches too few members, and retries after the other four have finished.
 bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool restarts_node,
                           const GcRequests& requests = {}) {
   const std::vector<NodeId> ids = cluster.get_store_ids();
@@ -414,7 +413,8 @@ bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool r
     EXPECT_OK(cluster.restart_node(ids[2]));
     cluster.run_for(5s);
   }
-  cluster.get_network().partition(cluster.get_store_host(ids[0]), cluster.get_store_host(ids[1]));
+  for (const NodeId id : std::span(ids).subspan(1, 3))
+    cluster.get_network().partition(cluster.get_store_host(ids[0]), cluster.get_store_host(id));
   may_finish_marking = true;
   const GcSummary summary = cluster.run(cycle.wait_for_value()).value().last_summary();
   cluster.get_network().unblock_all();
@@ -467,12 +467,6 @@ void collect_during_outages(size_t down_count, size_t& fragment_count) {
   ASSERT_EQ(cluster.count_fragments(), 5);
   ASSERT_OK(cluster.call(cluster.delete_disk(1)));
   std::vector<NodeId> ids = cluster.get_store_ids();
-  // The leader of the stripe's group is the last to be down, since no other node collects that.
-  const auto is_leader = [&](NodeId id) {
-    return std::ranges::count(store::list_led_groups(cluster.read_table(), id),
-                              cluster.locator.fragment_id.stripe_id.group_index) > 0;
-  };
-  std::ranges::rotate(ids, std::ranges::find_if(ids, is_leader) + 1);
   for (const NodeId id : std::span(ids).first(down_count)) cluster.get_store_host(id).kill();
   const auto run_three_cycles = [&]() -> Task<Status> {
     for (int count = 0; count < 3; ++count)
@@ -502,39 +496,36 @@ void collect_during_outages(size_t down_count, size_t& fragment_count) {
 TEST(GcStripeTest, DeadStripeIsDroppedWhileNodesAreDownInTurn) {
   size_t fragment_count = SIZE_MAX;
   collect_during_outages(/*down_count=*/1, fragment_count);
-  EXPECT_LE(fragment_count, 1);  // The node that was down may keep its fragment.
+  EXPECT_EQ(fragment_count, 0);
 }
 
 TEST(GcStripeTest, DeadStripeIsDroppedWhileTwoNodesAtATimeAreDown) {
   size_t fragment_count = SIZE_MAX;
   collect_during_outages(/*down_count=*/2, fragment_count);
-  expect_known_failure("fragment_count=5", [&]() -> Status {
-    if (fragment_count <= 2) return {};
-    return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", fragment_count);
-  });
+  EXPECT_EQ(fragment_count, 0);
 }
 
-// Runs two cycles without one member of a dead stripe. Fails if another member keeps its fragment.
-Status collect_without_member(bool is_leader) {
+// Runs a cycle without one member of a dead stripe. Fails if any member keeps its fragment.
+Status collect_without_member(bool is_collector) {
   StripedGcCluster cluster;
   const store::PartitionTable table = cluster.read_table();
   const store::GroupIndex group_index = cluster.locator.fragment_id.stripe_id.group_index;
   const NodeId down_id = *std::ranges::find_if(table.groups[group_index].members, [&](NodeId id) {
-    return (std::ranges::count(store::list_led_groups(table, id), group_index) > 0) == is_leader;
+    return (std::ranges::count(store::list_assigned_groups(table, id), group_index) > 0) ==
+           is_collector;
   });
   VARVE_RETURN_IF_ERROR(cluster.call(cluster.delete_disk(1)));
   cluster.get_store_host(down_id).kill();
-  for (int count = 0; count < 2; ++count) VARVE_RETURN_IF_ERROR(cluster.run_cycle().status());
+  VARVE_RETURN_IF_ERROR(cluster.run_cycle().status());
   VARVE_RETURN_IF_ERROR(cluster.restart_node(down_id));
-  if (const size_t count = cluster.count_fragments(); count > 1)
+  if (const size_t count = cluster.count_fragments(); count > 0)
     return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", count);
   return {};
 }
 
-TEST(GcStripeTest, DeadStripeIsDroppedWhileTheLeaderOfItsGroupIsDown) {
-  EXPECT_OK(collect_without_member(/*is_leader=*/false));
-  expect_known_failure("fragment_count=5",
-                       [] { return collect_without_member(/*is_leader=*/true); });
+TEST(GcStripeTest, DeadStripeIsDroppedWhileTheCollectorOfItsGroupIsDown) {
+  EXPECT_OK(collect_without_member(/*is_collector=*/false));
+  EXPECT_OK(collect_without_member(/*is_collector=*/true));
 }
 
 TEST(GcStripeTest, RestartedNodeSweepsAtOnceAndItsCompactionKeepsNoStripe) {
@@ -578,13 +569,20 @@ TEST(GcStripeTest, NodeThatRestartsWithTheControllerDoesNotCollectItsStripesAgai
   options.min_node_timeout = 1min;
   StripedGcCluster cluster(options);
   cluster.run_cycle_until_swept();
-  // The cycle waits for this node, and every collector that lists a group fails with a warning.
-  cluster.get_store_host(cluster.owners[0]).cut_power();
+  // The cycle waits for these nodes, and the other two collectors fail with a warning.
+  std::vector<NodeId> down_ids = cluster.get_store_ids();
+  for (const NodeId id : std::span(cluster.owners).subspan(1)) std::erase(down_ids, id);
+  for (const NodeId id : down_ids) cluster.get_store_host(id).kill();
   cluster.run_for(40s);
   cluster.stop_controller();
   const NodeId id = cluster.owners[1];
   cluster.get_store_host(id).cut_power();
-  ASSERT_OK(cluster.restart_node(id));
+  // It would fail again if it collected again.
+  for (const NodeId other_id : cluster.get_store_ids()) {
+    if (other_id != id)
+      cluster.get_network().partition(cluster.get_store_host(id), cluster.get_store_host(other_id));
+  }
+  ASSERT_OK(cluster.run(cluster.start_stopped_nodes()));
   cluster.start_controller();
   ASSERT_TRUE(cluster.wait_for_cycle_after(0));
   const auto warnings = cluster.read_record().last_summary().warnings();

@@ -1,7 +1,6 @@
 // The collection of a stripe while some of its members are down.
 
 #include "store_cluster/stripe_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -72,8 +71,8 @@ TEST(StripeAbsentMemberTest, OneMarkKeepsAStripeWhileAMemberIsDown) {
   EXPECT_OK(collect_used_stripe(/*node_count=*/5, /*down_count=*/1, /*rollback_count=*/3));
 }
 
-TEST(StripeAbsentMemberTest, StripeIsKeptUnlessFourMembersRespond) {
-  const char* const rule = "stripe.retirement_omits_at_most_one_of_five";
+TEST(StripeAbsentMemberTest, StripeIsKeptUnlessEnoughMembersAreSynchronized) {
+  const char* const rule = "stripe.absent_member_needs_synchronized_quorum";
   expect_rule_is_necessary(rule, "a used stripe", [] {
     return collect_used_stripe(/*node_count=*/4, /*down_count=*/2, /*rollback_count=*/2);
   });
@@ -82,22 +81,52 @@ TEST(StripeAbsentMemberTest, StripeIsKeptUnlessFourMembersRespond) {
   });
 }
 
-TEST(StripeAbsentMemberTest, SurvivorsAreCopiedAndALaterCycleDropsTheLastFragment) {
-  for (const size_t down_index : {0, 4}) {
+TEST(StripeAbsentMemberTest, UsedStripeIsKeptWhileTwoMembersAreDown) {
+  EXPECT_OK(collect_used_stripe(/*node_count=*/4, /*down_count=*/2, /*rollback_count=*/0));
+  EXPECT_OK(collect_used_stripe(/*node_count=*/5, /*down_count=*/2, /*rollback_count=*/0));
+}
+
+TEST(StripeAbsentMemberTest, SurvivorsAreCopiedAndRestartedMembersDropTheirFragments) {
+  for (const std::vector<size_t>& down_indexes : {std::vector<size_t>{0}, {4}, {0, 1}, {2, 4}}) {
     SingleStripeCluster cluster;
-    const StoreCluster::Objects survivors(cluster.blocks.begin(), cluster.blocks.begin() + 25);
-    const NodeId down_id = cluster.members[down_index];
-    cluster.get_store_host(down_id).kill();
-    EXPECT_FALSE(cluster.collect_stripes(survivors).ok());  // The error repeats the cycle.
+    const StoreCluster::Objects survivors(cluster.blocks.begin(), cluster.blocks.begin() + 15);
+    for (const size_t index : down_indexes) cluster.get_store_host(cluster.members[index]).kill();
+    EXPECT_OK(cluster.collect_stripes(survivors));
     EXPECT_EQ(cluster.count_fragments(), 0);
     EXPECT_OK(cluster.check_redundancy(survivors));
-    ASSERT_OK(cluster.restart_node(down_id));
-    EXPECT_OK(cluster.wait_and_check_redundancy(survivors));
-    EXPECT_EQ(cluster.count_fragments(), 1);
-    EXPECT_OK(cluster.run_cycle(survivors));
+    cluster.run_for(1min);
+    EXPECT_EQ(cluster.count_drop_lists(), 1);
+    for (const size_t index : down_indexes) ASSERT_OK(cluster.restart_node(cluster.members[index]));
     EXPECT_EQ(cluster.count_fragments(), 0);
     EXPECT_OK(cluster.wait_and_check_redundancy(survivors));
+    cluster.run_for(15s);
+    EXPECT_EQ(cluster.count_drop_lists(), 0);
   }
+}
+
+// The two members could decode the stripe, and the others are restarted before they save the drop.
+TEST(StripeAbsentMemberTest, MembersThatWereCutOffDropTheirFragments) {
+  SingleStripeCluster cluster(/*node_count=*/4);
+  for (const NodeId id : std::span(cluster.members).first(2))
+    cluster.get_network().isolate(cluster.get_store_host(id));
+  EXPECT_OK(cluster.collect_stripes({}));
+  for (const NodeId id : std::span(cluster.members).last(2)) ASSERT_OK(cluster.restart_node(id));
+  EXPECT_EQ(cluster.count_fragments(), 2);
+  cluster.get_network().unblock_all();
+  cluster.run_for(1min);
+  EXPECT_EQ(cluster.count_fragments(), 0);
+  EXPECT_EQ(cluster.count_drop_lists(), 0);
+}
+
+TEST(StripeAbsentMemberTest, VerdictIsRemovedOnceTheAbsentMemberIsLost) {
+  SingleStripeCluster cluster;
+  cluster.get_store_host(cluster.members[0]).kill();
+  EXPECT_OK(cluster.collect_stripes({}));
+  EXPECT_EQ(cluster.count_drop_lists(), 1);
+  cluster.set_node_state(cluster.members[0], meta::NODE_STATE_LOST);
+  cluster.run_for(20s);
+  EXPECT_EQ(cluster.count_drop_lists(), 0);
+  EXPECT_EQ(cluster.count_fragments(), 0);
 }
 
 TEST(StripeAbsentMemberTest, DuplicatesAreNotCopiedWhileAMemberOfBothStripesIsDown) {
@@ -142,31 +171,31 @@ TEST(StripeAbsentMemberTest, SurvivorsAreNotCopiedIfTheyTakeMoreSpaceThanEstimat
 TEST(StripeAbsentMemberTest, DeadStripeOfFourMembersIsDroppedWhileOneIsDown) {
   SingleStripeCluster cluster(/*node_count=*/4);
   cluster.get_store_host(cluster.members[0]).kill();
-  cluster.collect_stripes({}).IgnoreError();
-  expect_known_failure("fragment_count=3", [&]() -> Status {
-    const size_t count = cluster.count_fragments();
-    if (count == 0) return {};
-    return make_error(StatusCode::kInternal, "a dead stripe has fragment_count={}", count);
-  });
+  EXPECT_OK(cluster.collect_stripes({}));
+  EXPECT_EQ(cluster.count_fragments(), 0);
 }
 
-TEST(StripeAbsentMemberTest, StripeIsKeptIfAResponsiveMemberLacksItsFragment) {
+TEST(StripeAbsentMemberTest, StripeIsKeptIfOnlyTheAbsentMembersMakeItDecodable) {
+  SingleStripeCluster cluster;
+  for (const NodeId id : std::span(cluster.members).first(2)) cluster.get_store_host(id).kill();
+  cluster.drop_fragment({cluster.stripe_id, 2});
+  EXPECT_FALSE(cluster.collect_stripes({cluster.blocks[0]}).ok());
+  EXPECT_EQ(cluster.count_fragments(), 2);
+  EXPECT_EQ(cluster.count_drop_lists(), 0);
+}
+
+TEST(StripeAbsentMemberTest, StripeIsKeptUntilTheMembersOfAChangedGroupAreSynchronized) {
   SingleStripeCluster cluster;
   cluster.get_store_host(cluster.members[0]).kill();
-  cluster.drop_fragment({cluster.stripe_id, 1});
-  EXPECT_FALSE(cluster.collect_stripes({}).ok());
-  EXPECT_GE(cluster.count_fragments(), 3);
-}
-
-TEST(StripeAbsentMemberTest, StripeIsKeptIfItsGroupHasChangedDuringTheCycle) {
-  SingleStripeCluster cluster;
   ASSERT_OK(cluster.restart_node(cluster.add_node().get_id()));
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.collect_stripes({}).ok());
+  EXPECT_GE(cluster.count_fragments(), 4);
+  ASSERT_OK(cluster.restart_node(cluster.members[0]));
   ASSERT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
   cluster.get_store_host(cluster.get_members(cluster.blocks[0]).front()).kill();
-  EXPECT_FALSE(cluster.collect_stripes({}).ok());
-  EXPECT_EQ(cluster.count_fragments(), 4);
   cluster.epoch = cluster.begin_epoch();
-  EXPECT_FALSE(cluster.collect_stripes({}).ok());
+  EXPECT_OK(cluster.collect_stripes({}));
   EXPECT_EQ(cluster.count_fragments(), 0);
 }
 

@@ -128,7 +128,6 @@ Task<Status> StripeCluster::collect_stripes(GcEpoch epoch, std::vector<Hash> liv
     context.node_id = id;
     StripeCollector collector(context, *placement_, *peers_, destination,
                               {.epoch = epoch,
-                               .initial_table_version = initial_table_version_,
                                .find_live_blocks = find_live_blocks,
                                .max_garbage_ratio = 0.2,
                                .has_all_live_blocks = has_all_live_blocks});
@@ -149,13 +148,16 @@ Future<Status> StripeCluster::start_collection(GcEpoch epoch, const Objects& liv
 }
 
 GcEpoch StripeCluster::begin_epoch() {
-  initial_table_version_ = read_table().version;
   const GcEpoch epoch = increment_gc_epoch();
   for (const NodeId id : get_running_store_ids()) {
     get_store_node(id).get_runtime().run_in_scope([&] { find_store(id)->observe_epoch(epoch); });
   }
   run_for(50ms);
   return epoch;
+}
+
+size_t StripeCluster::count_drop_lists() {
+  return call(get_client_node().get_context().meta.list(drop_list_key_prefix))->entries.size();
 }
 
 Status StripeCluster::run_cycle(const Objects& live_blocks) {

@@ -32,8 +32,8 @@ class StripeCluster : public StoreCluster {
 
   // By default it is the client node.
   void set_collector_node(SimulatedNode& node);
-  // Runs every leader's part of a cycle on the collector node, which survives faults of the
-  // leaders.
+  // Runs every node's part of a cycle on the collector node, which survives faults of the
+  // store nodes.
   Future<Status> start_collection(GcEpoch epoch, const Objects& live_blocks,
                                   std::optional<Breakpoint> breakpoint = {},
                                   ObjectStore* destination = nullptr);
@@ -41,6 +41,8 @@ class StripeCluster : public StoreCluster {
   Status run_cycle(const Objects& live_blocks);
   // Makes every running node observe a new epoch.
   GcEpoch begin_epoch();
+
+  size_t count_drop_lists();
 
   PlacementView& get_placement() { return *placement_; }
   StorePeers& get_peers() { return *peers_; }
@@ -51,7 +53,6 @@ class StripeCluster : public StoreCluster {
   bool is_stripe_complete(const PartitionTable& table, StripeId id);
 
   StoreClientOptions collector_options_;
-  TableVersion initial_table_version_{};  // Before the last begin_epoch.
   SimulatedNode* collector_node_ = nullptr;
   PlacementView* placement_ = nullptr;
   StorePeers* peers_ = nullptr;

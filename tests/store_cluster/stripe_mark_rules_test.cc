@@ -255,7 +255,7 @@ Status collect_after_handoff(size_t blocked_count) {
 }
 
 TEST(StripeMarkRulesTest, RetirementFindsMarksOfMembersThatLackedTheirFragments) {
-  expect_rule_is_necessary("stripe.retire_at_every_member", "lacks redundancy",
+  expect_rule_is_necessary("stripe.used_stripe_is_kept", "lacks redundancy",
                            [] { return collect_after_handoff(/*blocked_count=*/4); });
   EXPECT_OK(collect_after_handoff(/*blocked_count=*/5));
 }
@@ -293,7 +293,7 @@ Status collect_during_handoff(size_t blocked_count) {
 }
 
 TEST(StripeMarkRulesTest, RetirementFindsMarksThatMoveInAHandoff) {
-  expect_rule_is_necessary("stripe.retire_in_two_rounds", "lacks redundancy",
+  expect_rule_is_necessary("stripe.inventory_needs_two_rounds", "lacks redundancy",
                            [] { return collect_during_handoff(/*blocked_count=*/4); });
   EXPECT_OK(collect_during_handoff(/*blocked_count=*/5));
 }

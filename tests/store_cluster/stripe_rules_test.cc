@@ -152,78 +152,78 @@ TEST(StripeRulesTest, MarksOfAnEarlierCycleDropNothing) {
   });
 }
 
-TEST(StripeRulesTest, RestartEndsRetirementAndPreventsTheDrop) {
-  for (const char* rule : {"stripe.drop_requires_retirement", "stripe.used_locator_is_kept"}) {
-    expect_rule_is_necessary(rule, "lacks redundancy", [] {
-      return collect_during_revival(Breakpoint::Position::after_retirement,
-                                    [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
-                                      for (const NodeId id : cluster.get_store_ids())
-                                        VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
-                                      cluster.run_for(10s);
-                                      return cluster.put(blocks, epoch);
-                                    });
-    });
-  }
+Status restart_all_and_put(StripeCluster& cluster, const StoreCluster::Objects& blocks,
+                           GcEpoch epoch) {
+  for (const NodeId id : cluster.get_store_ids()) VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+  cluster.run_for(10s);
+  return cluster.put(blocks, epoch);
 }
 
-// Only the first member keeps its retirement, and the put does not probe it.
-TEST(StripeRulesTest, FragmentThatMovesAwayAndBackIsNotDropped) {
-  const auto revive_blocks = [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
-    const auto move_fragments = [&](NodeId source_id, NodeId destination_id) {
-      for (const NodeId id : {source_id, destination_id}) {
-        cluster.get_store_node(id).update_record(
-            [&](meta::NodeRecord& record) { record.set_is_draining(id == source_id); });
-      }
-      VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
-      cluster.run_for(1s);
-      return cluster.wait_until_repaired();
-    };
-    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
-    for (const NodeId id : std::span(members).subspan(1))
-      VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
-    const NodeId new_id = cluster.add_node().get_id();
-    VARVE_RETURN_IF_ERROR(move_fragments(members[0], new_id));
-    VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
-    return move_fragments(new_id, members[0]);
+TEST(StripeRulesTest, PutDoesNotRelyOnARetiredStripeAfterRestarts) {
+  expect_rule_is_necessary("stripe.start_loads_drop_lists", "lacks redundancy", [] {
+    return collect_during_revival(Breakpoint::Position::after_retirement, restart_all_and_put);
+  });
+}
+
+TEST(StripeRulesTest, CollectorWhoseListIsRemovedDropsNothing) {
+  const auto revive_blocks = [](StripeCluster& cluster, const auto& blocks, GcEpoch /*epoch*/) {
+    EXPECT_EQ(cluster.count_drop_lists(), 1);
+    const GcEpoch next_epoch = cluster.begin_epoch();
+    cluster.run_for(15s);
+    EXPECT_EQ(cluster.count_drop_lists(), 0);
+    return restart_all_and_put(cluster, blocks, next_epoch);
   };
-  expect_rule_is_necessary("stripe.group_change_prevents_drop", "lacks redundancy", [&] {
+  expect_rule_is_necessary("stripe.verdict_requires_its_victims", "lacks redundancy", [&] {
     return collect_during_revival(Breakpoint::Position::after_retirement, revive_blocks);
   });
 }
 
-TEST(StripeRulesTest, RetirementByAnotherCollectorPermitsNoDrop) {
-  const auto revive_blocks = [](StripeCluster& cluster, const auto& blocks, GcEpoch epoch) {
-    for (const NodeId id : cluster.get_store_ids()) VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
-    cluster.run_for(10s);
-    SimulatedNode& member = cluster.get_store_node(cluster.get_members(blocks[0])[0]);
-    const auto snapshot = member.get_host().get_disk().take_snapshot();
+// The successors are running before the list is committed, so none of them loads it.
+TEST(StripeRulesTest, VerdictDropsNothingAfterAChangeOfItsGroup) {
+  expect_rule_is_necessary("stripe.group_change_prevents_drop", "lacks redundancy", [] {
+    StripeCluster cluster({.store_node_count = 4});
+    const auto blocks = cluster.create_objects(6);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const auto toggle_draining = [](SimulatedNode& node) {
+      node.update_record(
+          [](meta::NodeRecord& record) { record.set_is_draining(!record.is_draining()); });
+    };
+    for (int count = 0; count < 4; ++count) toggle_draining(cluster.add_node());
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(blocks));
+    const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+    const FragmentRange locator = cluster.get_locator(blocks[0]);
+    const GcEpoch epoch = cluster.begin_epoch();
+    const Breakpoint breakpoint{Breakpoint::Position::after_retirement};
+    const Future<Status> collection = cluster.start_collection(epoch, {}, breakpoint);
+    for (const NodeId id : cluster.get_store_ids()) toggle_draining(cluster.get_store_node(id));
+    cluster.run_for(3s);
     VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
-    member.get_host().kill();
-    member.get_host().get_disk().roll_back(snapshot);
-    // The member cannot regain its mark before the second collector reaches it.
-    for (const NodeId id : cluster.get_running_store_ids()) {
-      cluster.get_network().partition(member.get_host(), cluster.get_store_host(id));
-    }
-    VARVE_RETURN_IF_ERROR(cluster.restart_node(member.get_id()));
-    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_locator(blocks[0]), locator);
+    EXPECT_EQ(cluster.count_drop_lists(), 1);
+    breakpoint.may_continue.set_value(true);
+    cluster.run(collection.wait_for_value()).IgnoreError();
+    return cluster.wait_and_check_redundancy(blocks);
+  });
+}
+
+// A collector's request can arrive after the stripe has been restored from absent members.
+TEST(StripeRulesTest, LateRequestDropsNoLocatorThatAPutHasUsed) {
+  expect_rule_is_necessary("stripe.used_locator_is_kept", "lacks redundancy", [] {
+    StripeCluster cluster;
+    const auto blocks = cluster.create_objects(1);
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    const GcEpoch epoch = cluster.begin_epoch();
+    VARVE_RETURN_IF_ERROR(cluster.put(blocks, epoch));
     FragmentClient client(cluster.get_client_node().get_context(), cluster.get_placement(),
                           cluster.get_peers());
+    const NodeId owner_id = cluster.get_owners(blocks[0])[0];
     const FragmentClient::KeysByNode keys{
-        {member.get_id(), {encode_fragment_key(cluster.get_locator(blocks[0]).fragment_id)}}};
-    const auto responses =
-        cluster.call(client.send_keys({.priority = Priority::compaction,
-                                       .table_version = cluster.read_table().version,
-                                       .gc_epoch = epoch},
-                                      retire_fragments_method, keys, CollectorId{1}));
-    VARVE_RETURN_IF_ERROR(responses.at(member.get_id()));
-    cluster.get_network().unblock_all();
-    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-    // The rollback ends the client's put session at its next recording. If that were the recording
-    // of the survivors, the first collector would send no drop.
-    return cluster.put(cluster.create_objects(1), epoch);
-  };
-  expect_rule_is_necessary("stripe.drop_requires_own_retirement", "lacks redundancy", [&] {
-    return collect_during_revival(Breakpoint::Position::after_retirement, revive_blocks);
+        {owner_id, {encode_locator_key(blocks[0].hash, cluster.get_locator(blocks[0]))}}};
+    const auto responses = cluster.call(client.send_keys(
+        {.priority = Priority::compaction, .gc_epoch = epoch}, drop_locators_method, keys));
+    VARVE_RETURN_IF_ERROR(responses.at(owner_id));
+    return cluster.check_redundancy(blocks);
   });
 }
 

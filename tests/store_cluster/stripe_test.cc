@@ -435,7 +435,7 @@ TEST(StripeTest, CollectionWidensANarrowStripeOnceNodesHaveReturned) {
   EXPECT_OK(cluster.check_redundancy(blocks));
 }
 
-TEST(StripeTest, NodesLeadSimilarNumbersOfGroupsAfterDrains) {
+TEST(StripeTest, NodesCollectSimilarNumbersOfGroupsAfterDrains) {
   StripeCluster cluster({.store_node_count = 7});
   for (const NodeId id : cluster.get_store_ids()) {
     start_draining(cluster, id);
@@ -444,7 +444,7 @@ TEST(StripeTest, NodesLeadSimilarNumbersOfGroupsAfterDrains) {
     cluster.run_for(1s);
   }
   for (const NodeId id : cluster.get_store_ids()) {
-    EXPECT_NEAR(list_led_groups(cluster.read_table(), id).size(), 6, 2);
+    EXPECT_NEAR(list_assigned_groups(cluster.read_table(), id).size(), 6, 2);
   }
 }
 
@@ -600,8 +600,7 @@ TEST(StripeTest, StripeIsCompactedWhileANodeOutsideItsGroupIsDown) {
   std::vector<NodeId> spare_ids = cluster.get_store_ids();
   for (const NodeId id : cluster.get_members(survivors[0])) std::erase(spare_ids, id);
   cluster.get_store_host(spare_ids[0]).kill();
-  // The groups of that node are skipped.
-  EXPECT_EQ(cluster.run_cycle(survivors).code(), StatusCode::kUnavailable);
+  EXPECT_OK(cluster.run_cycle(survivors));
   EXPECT_TRUE(cluster.find_records(encode_fragment_key(old_id)).empty());
   ASSERT_OK(cluster.restart_node(spare_ids[0]));
   EXPECT_OK(cluster.wait_and_check_redundancy(survivors));

@@ -196,7 +196,7 @@ TEST(StripeTransferTest, OnlyAnUnusedVictimIsRetried) {
         context, cluster.get_placement(), cluster.get_peers(), cluster.get_client(), manifests,
         cluster.epoch, {},
         [&](StripeId, const Status& status) { failure_count += status.ok() ? 0 : 1; });
-    compactor.add_victims({victim});
+    co_await compactor.add_victims(std::vector(1, victim));
     co_await compactor.finish_victims();
     co_return failure_count;
   };

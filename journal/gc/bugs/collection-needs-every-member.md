@@ -1,6 +1,8 @@
 # Frequent faults can fill a cluster with garbage
 
-Date: 2027-01-09. Commit: af15cce. Status: open.
+Date: 2027-01-09. Commit: af15cce. Status: fixed.
+
+[Drop lists](../../store/decisions/drop-lists.md) have since replaced the fix below, and closed what it left open.
 
 **Found by** `bench/scheduled_fault_run local --seed 890598802`, which a model ran on commit 3ef620d at a load average of about 125. It is the first such failure on one machine.
 

@@ -39,9 +39,8 @@ size_t StripeInventory::count_fragments() const {
   return std::popcount(index_bits);
 }
 
-Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(
-    Request request, rpc::Method method, const KeysByNode& keys_by_node,
-    std::optional<CollectorId> collector_id) {
+Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(Request request, rpc::Method method,
+                                                                const KeysByNode& keys_by_node) {
   ResponsesByNode responses;
   Condition has_response;
   const auto add_response = [&](NodeId id, Result<Buffer> response) {
@@ -49,9 +48,7 @@ Task<FragmentClient::ResponsesByNode> FragmentClient::send_keys(
     has_response.notify_all();
   };
   const auto send_to_node = [&](Request node_request, const std::vector<Hash>& keys) -> Task<> {
-    BufferChain payload;
-    if (collector_id) payload.push_back(Buffer::copy_from(get_object_bytes(*collector_id)));
-    payload.push_back(encode_array(keys));
+    BufferChain payload{encode_array(keys)};
     auto call = !is_background(request.priority)
                     ? peers_.write(node_request, method, std::move(payload),
                                    keys.size() * window_bytes_per_key)
@@ -182,7 +179,8 @@ Task<std::set<StripeId>> FragmentClient::probe_stripes(Request request,
 }
 
 Task<InventoryPage> FragmentClient::list_stripes(Request request, const PartitionTable& table,
-                                                 InventoryRange range) {
+                                                 InventoryRange range,
+                                                 meta::Revision drop_list_revision) {
   request.table_version = table.version;
   InventoryPage page;
   InventoryRange listed_range = range;
@@ -191,7 +189,7 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
   const auto ask_node = [&](size_t index) -> Task<Status> {
     if (failed_ids.contains(ids[index]) || !table.members.contains(ids[index])) co_return Status();
     request.node_id = ids[index];
-    Status status = co_await add_inventory(request, listed_range, page);
+    Status status = co_await add_inventory(request, listed_range, drop_list_revision, page);
     if (!status.ok()) failed_ids.insert(ids[index]);
     co_return status;
   };
@@ -204,11 +202,14 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
     ids = group.members;
     page.status.Update(co_await attempt_each_concurrently(ids.size(), ids.size(), ask_node));
   }
-  const bool has_synchronized_quorum =
+  const bool may_omit_other_nodes =
       page.synchronized_ids.size() >= std::max<size_t>(group.code.data_count, copy_count) ||
       !is_rule_enforced("stripe.partial_listing_needs_synchronized_members");
   const auto has_failed = [&](NodeId id) { return failed_ids.contains(id); };
-  if (has_synchronized_quorum && std::ranges::none_of(group.members, has_failed)) page.status = {};
+  if (may_omit_other_nodes && std::ranges::none_of(group.members, has_failed)) page.status = {};
+  page.has_synchronized_quorum =
+      page.synchronized_ids.size() >= group.code.data_count ||
+      !is_rule_enforced("stripe.absent_member_needs_synchronized_quorum");
   find_partial_stripes(group, page);
   // The recovery of a member also changes the table. Otherwise each could respond to both rounds
   // between a rollback and its repair, and an intact stripe would look lost.
@@ -216,6 +217,7 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
       is_rule_enforced("stripe.listing_needs_newest_table")) {
     page.status.Update(
         make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
+    page.has_synchronized_quorum = false;
   }
   const auto has_excluded_device = [&](const auto& member) {
     return peers_.has_excluded_device(member.first);
@@ -251,12 +253,14 @@ Task<Result<StripeInventory>> FragmentClient::locate_fragment(Request request,
 
 // Shortens range to what the node has listed.
 Task<Status> FragmentClient::add_inventory(Request request, InventoryRange& range,
-                                           InventoryPage& page) {
+                                           meta::Revision drop_list_revision, InventoryPage& page) {
   const meta::NodeRecord* const record = context_.membership.find_node(request.node_id);
   if (record == nullptr || record->state() != meta::NODE_STATE_UP) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is down", request.node_id);
   }
   BufferChain payload{Buffer::copy_from(get_object_bytes(range))};
+  if (drop_list_revision != meta::Revision{})
+    payload.push_back(Buffer::copy_from(get_object_bytes(drop_list_revision)));
   VARVE_CO_ASSIGN_OR_RETURN(
       const Buffer response,
       co_await peers_.exchange_messages(request, list_fragments_method, std::move(payload)));

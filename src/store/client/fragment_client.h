@@ -47,6 +47,9 @@ struct InventoryPage {
   // outside the group may be missing if so many members are synchronized that they can decode
   // every stripe, and have every mark, on which a put has relied.
   Status status;
+  // As many members are synchronized as can decode a stripe. Whichever other nodes have failed,
+  // is_used then reveals every put that has relied on a stripe.
+  bool has_synchronized_quorum = false;
   // Every store node has responded or is removed, so that no fragment can return.
   bool proves_absence = false;
   std::set<NodeId> failed_ids;  // The nodes of the table that have not responded.
@@ -85,12 +88,13 @@ class FragmentClient {
   // confirm to be of the whole hash.
   Task<> check_locators(Request request, std::span<const Hash> hashes,
                         std::span<KnownCopies> copies);
-  // Returns the stripes of which each member has its fragment, unretired, and has marked it.
+  // Returns the stripes of which each member has marked its fragment, and has no drop list.
   Task<std::set<StripeId>> probe_stripes(Request request, const std::set<StripeId>& ids);
 
   // Lists a prefix of range on all members of table, since former holders keep fragments too.
+  // The members of the group first load its drop lists, as of drop_list_revision or later.
   Task<InventoryPage> list_stripes(Request request, const PartitionTable& table,
-                                   InventoryRange range);
+                                   InventoryRange range, meta::Revision drop_list_revision = {});
   // Returns the inventory of id's stripe, or kNotFound if that can never yield the fragment.
   Task<Result<StripeInventory>> locate_fragment(Request request, const PartitionTable& table,
                                                 FragmentId id);
@@ -105,11 +109,11 @@ class FragmentClient {
   using KeysByNode = std::map<NodeId, std::vector<Hash>>;
   using ResponsesByNode = std::map<NodeId, Result<Buffer>>;
   Task<ResponsesByNode> send_keys(Request request, rpc::Method method,
-                                  const KeysByNode& keys_by_node,
-                                  std::optional<CollectorId> collector_id = {});
+                                  const KeysByNode& keys_by_node);
 
  private:
-  Task<Status> add_inventory(Request request, InventoryRange& range, InventoryPage& page);
+  Task<Status> add_inventory(Request request, InventoryRange& range,
+                             meta::Revision drop_list_revision, InventoryPage& page);
 
   meta::NodeContext context_;
   PlacementView& placement_;

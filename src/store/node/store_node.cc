@@ -82,6 +82,7 @@ Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext conte
       const meta::Revision start_revision,
       co_await components->publisher.start(components->refill_guard, components->stripes.repairer));
   components->store->enable_collection(static_cast<GcEpoch>(start_revision));
+  VARVE_CO_RETURN_IF_ERROR(co_await components->stripes.drop_lists.start());
   components->service.register_handlers(server);
   server.register_message_handler<StoreReportRequest>(
       get_store_report_method, std::bind_front(&Components::create_report, components.get()));

@@ -15,9 +15,9 @@ inline constexpr rpc::Method probe_fragments_method{0x0323};
 inline constexpr rpc::Method read_ranges_method{0x0324};
 inline constexpr rpc::Method put_unused_fragment_method{0x0325};
 inline constexpr rpc::Method list_fragments_method{0x0326};
-inline constexpr rpc::Method retire_fragments_method{0x0327};
-inline constexpr rpc::Method drop_records_method{0x0328};
 inline constexpr rpc::Method check_locators_method{0x032a};
+inline constexpr rpc::Method apply_drop_lists_method{0x0330};
+inline constexpr rpc::Method drop_locators_method{0x0331};
 
 // Its key is the hash for an object, a locator key, or zero if another writer has claimed the hash.
 using FoundCopy = PrefixMatch;
@@ -26,9 +26,6 @@ struct LocatedHash {
   Hash hash;
   Hash locator_key;
 };
-
-// Random for each StripeCollector. It precedes the keys of a retirement and of a drop.
-enum class CollectorId : uint64_t {};
 
 // An inclusive range of values of get_fragment_sort_key.
 struct InventoryRange {

@@ -32,11 +32,12 @@ void add_unrecoverable_fragments(const StripeGroup& group, const InventoryPage& 
 
 StripeRepairer::StripeRepairer(meta::NodeContext context, LocalStore& store,
                                PlacementView& placement, StorePeers& peers,
-                               const StoreNodeOptions& options)
+                               const DropLists& drop_lists, const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
       peers_(peers),
+      drop_lists_(drop_lists),
       options_(options),
       fragments_(context, placement, peers),
       decoder_(context, store, placement, peers, options) {}
@@ -253,7 +254,9 @@ Task<Result<StripeRepairer::Redundancy>> StripeRepairer::synchronize_group(
   Status listing_status;
   for (std::optional<InventoryRange> range = get_group_range(group_index); range;) {
     const FragmentClient::Request request{.priority = Priority::repair};
-    const InventoryPage page = co_await fragments_.list_stripes(request, table, *range);
+    InventoryPage page = co_await fragments_.list_stripes(request, table, *range);
+    std::erase_if(page.stripes,
+                  [&](const auto& item) { return drop_lists_.is_dropped(item.first); });
     // While another node is down, what can be restored is needed all the more.
     listing_status.Update(page.status);
     VARVE_CO_RETURN_IF_ERROR(co_await merge_marks(group, page));

@@ -2,6 +2,7 @@
 
 #include "store/engine/local_store.h"
 #include "store/placement/store_records.pb.h"
+#include "store/server/drop_lists.h"
 #include "store/server/fragment_decoder.h"
 #include "store/server/repair_progress.h"
 #include "store/server/store_node_options.h"
@@ -15,7 +16,7 @@ namespace varve::store {
 class StripeRepairer {
  public:
   StripeRepairer(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                 StorePeers& peers, const StoreNodeOptions& options);
+                 StorePeers& peers, const DropLists& drop_lists, const StoreNodeOptions& options);
 
   // Takes over the comparisons that report, of the previous process, calls complete. Call it before
   // start, and only if the store has all its fragments and put marks.
@@ -100,6 +101,7 @@ class StripeRepairer {
   LocalStore& store_;
   PlacementView& placement_;
   StorePeers& peers_;
+  const DropLists& drop_lists_;
   const StoreNodeOptions& options_;
   FragmentClient fragments_;
   FragmentDecoder decoder_;

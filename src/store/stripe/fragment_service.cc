@@ -18,22 +18,16 @@ Result<std::vector<Hash>> parse_fragment_keys(ByteSpan payload) {
   return absl::InvalidArgumentError("a key of the request is not a fragment key");
 }
 
-Result<CollectorId> take_collector_id(Buffer& payload) {
-  ByteReader reader(payload);
-  const auto collector_id = reader.read<CollectorId>();
-  if (!reader.is_valid()) return absl::InvalidArgumentError("the request has no collector_id");
-  payload = payload.slice(sizeof(collector_id));
-  return collector_id;
-}
-
 }  // namespace
 
 FragmentService::FragmentService(meta::NodeContext context, LocalStore& store,
-                                 PlacementView& placement, StripeRepairer& repairer)
+                                 PlacementView& placement, DropLists& drop_lists,
+                                 StripeRepairer& repairer)
     : runtime_(context.runtime),
       membership_(context.membership),
       store_(store),
       placement_(placement),
+      drop_lists_(drop_lists),
       repairer_(repairer) {}
 
 void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& server) {
@@ -48,8 +42,8 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   add_handler(probe_fragments_method, &FragmentService::probe_fragments);
   add_handler(read_ranges_method, &FragmentService::read_ranges);
   add_handler(list_fragments_method, &FragmentService::list_fragments);
-  add_handler(retire_fragments_method, &FragmentService::retire_fragments);
-  add_handler(drop_records_method, &FragmentService::drop_records);
+  add_handler(apply_drop_lists_method, &FragmentService::apply_drop_lists);
+  add_handler(drop_locators_method, &FragmentService::drop_locators);
 }
 
 FragmentService::Response FragmentService::find_copies(bool should_claim, Request& request) {
@@ -148,7 +142,8 @@ FragmentService::Response FragmentService::put_fragment(bool is_used, Request& r
 FragmentService::Response FragmentService::probe_fragments(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto keys, parse_fragment_keys(request.payload));
   const auto is_retired = [this](const Hash& key) {
-    return retirements_.contains(key) && is_rule_enforced("stripe.retired_fragment_fails_probe");
+    return drop_lists_.is_retired(decode_fragment_key(key).stripe_id) &&
+           is_rule_enforced("stripe.retired_fragment_fails_probe");
   };
   // A mark on a retired fragment would keep the next cycle from dropping it too.
   std::vector<Hash> unretired_keys = keys;
@@ -156,7 +151,7 @@ FragmentService::Response FragmentService::probe_fragments(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(
       std::vector<bool> is_present,
       co_await store_.probe(std::move(unretired_keys), request.header.gc_epoch));
-  // Both checks follow the marking, so a later listing or retirement sees the marks.
+  // Both checks follow the marking, so a later listing sees the marks.
   VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
   for (size_t index = 0; index < keys.size(); ++index) {
     if (is_retired(keys[index])) is_present[index] = false;
@@ -213,14 +208,19 @@ FragmentService::Response FragmentService::list_fragments(Request& request) {
   if (!reader.is_valid() || range.first_key > range.last_key) {
     co_return absl::InvalidArgumentError("the request does not have a range of keys");
   }
+  // Only a collector appends this. The reader yields zero past its end.
+  const auto drop_list_revision = reader.read<meta::Revision>();
   co_await placement_.wait_for_newest_table();
   if (placement_.get_table()->version < request.header.table_version) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} lacks table_version={}",
                          request.header.node_id, request.header.table_version);
   }
+  const GroupIndex group_index = range.first_key / get_fragment_sort_key(1, 0);
+  const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
+  if (group_index < groups.size() && groups[group_index].has_member(request.header.node_id))
+    VARVE_CO_RETURN_IF_ERROR(co_await drop_lists_.load_group(group_index, drop_list_revision));
   store_.observe_epoch(request.header.gc_epoch);
   InventoryHeader header{.gc_epoch = store_.get_epoch()};
-  const GroupIndex group_index = range.first_key / get_fragment_sort_key(1, 0);
   const auto unrecoverable_ids = repairer_.find_unrecoverable_fragments(group_index);
   VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
                             co_await store_.list_fragments(range.first_key, range.last_key));
@@ -244,75 +244,21 @@ FragmentService::Response FragmentService::list_fragments(Request& request) {
   co_return BufferChain{writer.to_buffer()};
 }
 
-// The marks of an older cycle lack the blocks that puts have come to rely on since.
-GcEpoch FragmentService::get_collection_epoch(const Request& request) const {
-  return is_rule_enforced("stripe.marks_are_of_current_epoch") ? request.header.gc_epoch
-                                                               : store_.get_epoch();
+FragmentService::Response FragmentService::apply_drop_lists(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto groups, parse_array<DropListRequest>(request.payload));
+  for (const auto& [revision, index] : groups) {
+    const auto group_index = static_cast<GroupIndex>(index);
+    VARVE_CO_RETURN_IF_ERROR(co_await drop_lists_.load_group(group_index, revision));
+    VARVE_CO_RETURN_IF_ERROR(co_await drop_lists_.apply_verdicts(group_index));
+  }
+  co_return BufferChain();
 }
 
-FragmentService::Response FragmentService::retire_fragments(Request& request) {
-  VARVE_CO_ASSIGN_OR_RETURN(const CollectorId collector_id, take_collector_id(request.payload));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto keys, parse_fragment_keys(request.payload));
-  const GcEpoch epoch = get_collection_epoch(request);
-  store_.observe_epoch(epoch);
-  std::vector<bool> is_unused(keys.size());
-  if (epoch < store_.get_epoch()) co_return BufferChain{encode_presence_list(is_unused)};
-  if (const GcEpoch previous = std::exchange(last_retirement_epoch_, epoch); previous != epoch) {
-    absl::erase_if(retirements_, [&](const auto& entry) { return entry.second.epoch < previous; });
-  }
-  for (const Hash& key : keys) retirements_[key] = {.epoch = epoch};
-  const Result<std::vector<bool>> is_used = co_await store_.find_used(keys, epoch);
-  // Under a newer table, a fragment may have taken its mark to a node that the sender omits.
-  VARVE_CO_RETURN_IF_ERROR(check_routing(request, keys));
-  for (size_t index = 0; is_used.ok() && index < keys.size(); ++index) {
-    is_unused[index] = !(*is_used)[index] || !is_rule_enforced("stripe.used_stripe_is_kept");
-    retirements_[keys[index]] = {epoch, collector_id, request.header.table_version,
-                                 is_unused[index]};
-  }
-  co_return BufferChain{encode_presence_list(is_unused)};
-}
-
-bool FragmentService::may_drop_fragment(const Hash& key, GcEpoch epoch,
-                                        CollectorId collector_id) const {
-  if (!is_rule_enforced("stripe.drop_requires_retirement")) return true;
-  const auto entry = retirements_.find(key);
-  if (entry == retirements_.end()) return false;
-  const Retirement& retirement = entry->second;
-  // Another collector may have reached only this node, after a rollback that has lost its mark.
-  if (retirement.collector_id != collector_id &&
-      is_rule_enforced("stripe.drop_requires_own_retirement")) {
-    return false;
-  }
-  // The fragment may have been on another node meanwhile, where a put could rely on it.
-  if (has_group_changed(key, retirement.table_version) &&
-      is_rule_enforced("stripe.group_change_prevents_drop")) {
-    return false;
-  }
-  return retirement.epoch == epoch && retirement.is_unused;
-}
-
-FragmentService::Response FragmentService::drop_records(Request& request) {
-  VARVE_CO_ASSIGN_OR_RETURN(const CollectorId collector_id, take_collector_id(request.payload));
+FragmentService::Response FragmentService::drop_locators(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(auto keys, parse_array<Hash>(request.payload));
-  const GcEpoch epoch = get_collection_epoch(request);
-  co_await placement_.wait_for_newest_table();
-  std::vector<Hash> fragment_keys, locator_keys;
-  for (const Hash& key : keys) {
-    if (!is_fragment_key(key)) {
-      locator_keys.push_back(key);
-    } else if (may_drop_fragment(key, epoch, collector_id)) {
-      fragment_keys.push_back(key);
-    }
-  }
-  const auto is_table_current = [this, version = placement_.get_table()->version] {
-    return placement_.get_newest_version() == version;
-  };
-  Status status = co_await store_.drop(fragment_keys, epoch, is_table_current);
-  if (status.ok()) {
-    for (const Hash& key : fragment_keys) retirements_.erase(key);
-    status = co_await store_.drop_unused(std::move(locator_keys), epoch);
-  }
-  if (keys.empty() || store_.get_usage().is_nearly_full) store_.request_cleanup();
+  if (std::ranges::any_of(keys, is_fragment_key))
+    co_return absl::InvalidArgumentError("a key of the request is a fragment key");
+  const Status status = co_await store_.drop_unused(std::move(keys), request.header.gc_epoch);
   // An error would make the sender avoid this node.
   if (!absl::IsAborted(status)) VARVE_CO_RETURN_IF_ERROR(status);
   co_return BufferChain();

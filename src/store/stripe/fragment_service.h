@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include "store/protocol/stripe_format.h"
 #include "store/protocol/stripe_protocol.h"
 #include "store/server/store_service.h"
@@ -10,14 +8,11 @@
 namespace varve::store {
 
 // Serves the methods of stripe_protocol.h from a LocalStore.
-// Invariant: a fragment is dropped only while it is retired, and a probe of a retired fragment
-// fails. A retirement is volatile, so a restart or a move of the fragment can end it, but then
-// also prevents the drop.
 // Thread: owned by one event loop.
 class FragmentService {
  public:
   FragmentService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                  StripeRepairer& repairer);
+                  DropLists& drop_lists, StripeRepairer& repairer);
 
   void register_handlers(StoreService& service, rpc::RpcServer& server);
 
@@ -25,13 +20,6 @@ class FragmentService {
   using Request = StoreService::Request;
   using Response = Task<Result<BufferChain>>;
   using FragmentManifest = std::vector<ManifestEntry>;
-
-  struct Retirement {
-    GcEpoch epoch{};
-    CollectorId collector_id{};
-    TableVersion table_version{};
-    bool is_unused = false;  // The fragment was neither put nor probed during epoch.
-  };
 
   // Returns the object or the locators of each hash. With should_claim, it reports a hash that has
   // neither but was recently asked for, since that writer is about to store it.
@@ -45,17 +33,14 @@ class FragmentService {
   Response read_ranges(Request& request);
   // Waits for the sender's table, so that no probe under an older one succeeds afterwards.
   Response list_fragments(Request& request);
-  // Retires the fragments, present or not, through the next cycle. Returns which are unused.
-  Response retire_fragments(Request& request);
-  // Drops the fragments that the sender has retired as unused, and the locators that were neither
-  // put nor probed during the epoch. Without keys, it starts saving the earlier drops.
-  Response drop_records(Request& request);
+  // Loads a group's drop lists, and drops the fragments of their verdicts.
+  Response apply_drop_lists(Request& request);
+  // Drops the locators that were neither put nor probed during the request's epoch.
+  Response drop_locators(Request& request);
 
-  GcEpoch get_collection_epoch(const Request& request) const;
   // Claims the hashes that copies lacks, and adds to it those that were already claimed.
   void claim_hashes(std::span<const Hash> hashes, std::vector<FoundCopy>& copies);
   bool has_group_changed(const Hash& key, TableVersion version) const;
-  bool may_drop_fragment(const Hash& key, GcEpoch epoch, CollectorId collector_id) const;
   Status check_routing(const Request& request, std::span<const Hash> keys) const;
   Task<Result<std::vector<Buffer>>> read_local_ranges(std::span<const FragmentRange> ranges,
                                                       Priority priority);
@@ -67,9 +52,8 @@ class FragmentService {
   const meta::Membership& membership_;
   LocalStore& store_;
   PlacementView& placement_;
+  DropLists& drop_lists_;
   StripeRepairer& repairer_;
-  absl::flat_hash_map<Hash, Retirement> retirements_;
-  GcEpoch last_retirement_epoch_{};
   absl::flat_hash_set<uint64_t> recent_claims_, older_claims_;
   MonotonicTime claim_rotation_time_;
 };

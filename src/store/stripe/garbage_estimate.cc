@@ -36,11 +36,10 @@ std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manife
   return entries;
 }
 
-Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> samples,
-                                                  const LiveBlockFinder& find_live_blocks,
-                                                  FragmentClient& fragments,
-                                                  FragmentClient::Request request,
-                                                  bool counts_duplicates) {
+Task<std::vector<GarbageEstimate>> estimate_garbage(std::span<const StripeSample> samples,
+                                                    const LiveBlockFinder& find_live_blocks,
+                                                    FragmentClient& fragments,
+                                                    FragmentClient::Request request) {
   std::vector<SampledBlock> blocks;
   std::vector<Hash> hashes;
   for (size_t sample_index = 0; sample_index < samples.size(); ++sample_index) {
@@ -80,16 +79,25 @@ Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> 
   });
   co_await look_up_copies({deferred, skipped});
 
-  std::vector<double> total_bytes(samples.size()), ratios(samples.size());
+  struct ByteCounts {
+    double total = 0, dead = 0, duplicate = 0;
+  };
+  std::vector<ByteCounts> byte_counts(samples.size());
   for (const SampledBlock& block : blocks) {
-    total_bytes[block.sample_index] += block.entry->locator.size;
-    if ((block.is_duplicate && counts_duplicates) || !block.is_live)
-      ratios[block.sample_index] += block.entry->locator.size;
+    ByteCounts& counts = byte_counts[block.sample_index];
+    counts.total += block.entry->locator.size;
+    if (!block.is_live || block.is_duplicate)
+      (block.is_live ? counts.duplicate : counts.dead) += block.entry->locator.size;
   }
-  for (size_t index = 0; index < samples.size(); ++index) {
-    ratios[index] = samples[index].entries.empty() ? 1 : ratios[index] / total_bytes[index];
+  std::vector<GarbageEstimate> estimates;
+  estimates.reserve(samples.size());
+  for (const auto& [total, dead, duplicate] : byte_counts) {
+    // The two ratios of a stripe without a unique live block add up to exactly one.
+    const double dead_ratio = total == 0 ? 1 : dead / total;
+    estimates.push_back(
+        {dead_ratio, dead + duplicate == total ? 1 - dead_ratio : duplicate / total});
   }
-  co_return ratios;
+  co_return estimates;
 }
 
 }  // namespace varve::store

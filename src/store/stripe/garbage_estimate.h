@@ -18,12 +18,16 @@ struct StripeSample {
 std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manifest,
                                            Runtime& runtime);
 
-// Returns each sample's share of bytes in blocks that are unmarked, or, with counts_duplicates, of
-// which puts prefer another copy.
-Task<std::vector<double>> estimate_garbage_ratios(std::span<const StripeSample> samples,
-                                                  const LiveBlockFinder& find_live_blocks,
-                                                  FragmentClient& fragments,
-                                                  FragmentClient::Request request,
-                                                  bool counts_duplicates);
+// Shares of the bytes of a stripe.
+struct GarbageEstimate {
+  double dead_ratio = 0;       // In blocks that are unmarked.
+  double duplicate_ratio = 0;  // In the other blocks of which puts prefer another copy.
+};
+
+// Returns one element per sample.
+Task<std::vector<GarbageEstimate>> estimate_garbage(std::span<const StripeSample> samples,
+                                                    const LiveBlockFinder& find_live_blocks,
+                                                    FragmentClient& fragments,
+                                                    FragmentClient::Request request);
 
 }  // namespace varve::store

@@ -26,29 +26,30 @@ Task<bool> may_store_have_lost_objects(meta::NodeContext context) {
   co_return !snapshot.ok() || may_have_lost_objects(snapshot->table, snapshot->ledger);
 }
 
-// A put marks every member, so after two undetected rollbacks one of any three has its mark. A
-// fourth covers a put under an older table. spec/stripe_absent_member.pml has the argument.
-bool may_omit_failed_nodes(const StripeGroup& group, const std::set<NodeId>& failed_ids) {
-  const auto has_responded = [&](NodeId id) { return !failed_ids.contains(id); };
-  return (failed_ids.size() == 1 &&
-          std::cmp_greater(std::ranges::count_if(group.members, has_responded), copy_count)) ||
-         !is_rule_enforced("stripe.retirement_omits_at_most_one_of_five");
-}
-
 }  // namespace
 
-// Gives each group to the member that leads the fewest groups of its code so far.
-std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node_id) {
-  std::map<std::pair<size_t, NodeId>, size_t> group_counts;
+// Gives each group to the member that has the fewest groups of its code so far.
+std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId node_id,
+                                             const std::set<NodeId>& replaced_ids) {
+  using GroupCounts = std::map<std::pair<size_t, NodeId>, size_t>;
+  const auto select_member = [&](const StripeGroup& group, const std::set<NodeId>& excluded_ids,
+                                 GroupCounts& counts) {
+    const NodeId selected_id = std::ranges::min(group.members, {}, [&](NodeId id) {
+      return std::pair(!table.members.contains(id) || excluded_ids.contains(id),
+                       counts[{group.code.get_width(), id}]);
+    });
+    ++counts[{group.code.get_width(), selected_id}];
+    return selected_id;
+  };
+  GroupCounts own_counts, replacement_counts;
   std::vector<GroupIndex> indexes;
   for (GroupIndex index = 0; index < table.groups.size(); ++index) {
-    const StripeGroup& group = table.groups[index];
-    const auto get_rank = [&](NodeId id) {
-      return std::pair(!table.members.contains(id), group_counts[{group.code.get_width(), id}]);
-    };
-    const NodeId leader_id = std::ranges::min(group.members, {}, get_rank);
-    ++group_counts[{group.code.get_width(), leader_id}];
-    if (leader_id == node_id) indexes.push_back(index);
+    NodeId collector_id = select_member(table.groups[index], {}, own_counts);
+    if (!replaced_ids.empty()) {
+      if (!replaced_ids.contains(collector_id)) continue;
+      collector_id = select_member(table.groups[index], replaced_ids, replacement_counts);
+    }
+    if (collector_id == node_id) indexes.push_back(index);
   }
   return indexes;
 }
@@ -80,7 +81,8 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
 
 Task<Status> StripeCollector::collect_stripes() {
   std::vector<Selection> selections;
-  for (const GroupIndex index : list_led_groups(*placement_.get_table(), context_.node_id)) {
+  for (const GroupIndex index :
+       list_assigned_groups(*placement_.get_table(), context_.node_id, collection_.replaced_ids)) {
     InventoryRange range = get_group_range(index);
     range.first_key = std::max(range.first_key, collection_.cursor);
     if (range.first_key <= range.last_key) selections.push_back({range});
@@ -100,10 +102,11 @@ Task<Status> StripeCollector::collect_stripes() {
       record_error(id, has_dropped ? absl::UnavailableError(status.message()) : status);
     }
     selections = take_failed_selections();
-    if (selections.empty() || is_last_pass_) break;
+    if (selections.empty() ||
+        context_.runtime.get_monotonic_time() - progress_time_ >= collection_.retry_timeout) {
+      break;
+    }
     co_await sleep_for(retry_delay);
-    is_last_pass_ =
-        context_.runtime.get_monotonic_time() - progress_time_ >= collection_.retry_timeout;
   }
   co_return permanent_error_.ok() ? transient_error_ : permanent_error_;
 }
@@ -147,19 +150,12 @@ Task<Status> StripeCollector::collect_selection(Selection selection) {
                            collection_.epoch, page.gc_epoch);
     }
     // The nodes that have not responded may be the only ones that know of a stripe's use.
-    if (!page.status.ok()) {
+    if (!page.status.ok() && !page.has_synchronized_quorum) {
       transient_error_.Update(page.status);
-      if (is_last_pass_ && may_collect_without_failed_node(*table, *range, page)) {
-        co_await collect_without_failed_node(table, selection, page);
-        range = page.remaining_range;
-        continue;
-      }
       unlisted_selections_.push_back({*range, std::move(selection.ids)});
       break;
     }
-    std::vector<StripeId> ids = list_candidates(*table, page);
-    if (!selection.ids.empty())
-      std::erase_if(ids, [&](StripeId id) { return !selection.ids.contains(id); });
+    const std::vector<StripeId> ids = list_candidates(*table, selection, page);
     co_await select_victims(table, page, ids);
     if (selection.ids.empty()) progress_time_ = context_.runtime.get_monotonic_time();
     stripes_since_cursor_ += ids.size();
@@ -174,44 +170,22 @@ Task<Status> StripeCollector::collect_selection(Selection selection) {
   co_return Status();
 }
 
-bool StripeCollector::may_collect_without_failed_node(const PartitionTable& table,
-                                                      InventoryRange range,
-                                                      const InventoryPage& page) const {
-  const StripeGroup& group = table.groups[range.first_key / get_fragment_sort_key(1, 0)];
-  // After a change of the group, the failed node may be a former holder with the only mark.
-  return may_omit_failed_nodes(group, page.failed_ids) &&
-         group.change_version <= collection_.initial_table_version &&
-         table.version == placement_.get_newest_version() && !table.needs_narrowing(group);
-}
-
-Task<> StripeCollector::collect_without_failed_node(std::shared_ptr<const PartitionTable> table,
-                                                    const Selection& selection,
-                                                    const InventoryPage& page) {
-  std::vector<StripeId> ids;
-  for (const auto& [id, inventory] : page.stripes) {
-    if (inventory.is_used || (!selection.ids.empty() && !selection.ids.contains(id))) continue;
-    const std::vector<NodeId>& members = table->groups[id.group_index].members;
-    FragmentCopies expected_copies;
-    for (FragmentIndex index = 0; index < members.size(); ++index) {
-      if (!page.failed_ids.contains(members[index]))
-        expected_copies.insert({index, members[index]});
-    }
-    // A member without its fragment has no mark to report, and a handoff may be moving one.
-    if (inventory.copies == expected_copies) ids.push_back(id);
-  }
-  co_await select_victims(std::move(table), page, ids, page.failed_ids);
-}
-
 std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& table,
-                                                       const InventoryPage& page) const {
+                                                       const Selection& selection,
+                                                       const InventoryPage& page) {
   std::vector<StripeId> ids;
   for (const auto& [id, inventory] : page.stripes) {
     const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
     if (inventory.is_used && age < min_age_of_used_stripe) continue;
-    // The fragments that are left may be needed when a lost node returns.
-    const bool may_be_dropped = inventory.is_decodable(table.groups[id.group_index].code) ||
-                                inventory.is_partial || page.proves_absence;
-    if (may_be_dropped && !inventory.copies.empty()) ids.push_back(id);
+    if (inventory.copies.empty() || (!selection.ids.empty() && !selection.ids.contains(id)))
+      continue;
+    // The fragments that are left may be needed when a node returns.
+    if (inventory.is_decodable(table.groups[id.group_index].code) ||
+        (page.status.ok() && (inventory.is_partial || page.proves_absence))) {
+      ids.push_back(id);
+    } else if (!inventory.is_used) {
+      record_error(id, page.status);
+    }
   }
   return ids;
 }
@@ -236,12 +210,10 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
       co_return Status();
     };
     (co_await attempt_each_concurrently(slice.size(), slice.size(), add_sample)).IgnoreError();
-    // A put cannot reuse a stripe of the node that a failed listing omits, and stores a new copy.
-    const std::vector<double> garbage_ratios =
-        co_await estimate_garbage_ratios(samples, collection_.find_live_blocks, fragments_,
-                                         request_, /*counts_duplicates=*/page.status.ok());
+    const std::vector<GarbageEstimate> garbage =
+        co_await estimate_garbage(samples, collection_.find_live_blocks, fragments_, request_);
     for (size_t index = 0; index < samples.size(); ++index) {
-      estimates.push_back({samples[index].id, garbage_ratios[index]});
+      estimates.push_back({samples[index].id, garbage[index]});
     }
     co_return Status();
   };
@@ -253,8 +225,7 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
 }
 
 Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> table,
-                                       const InventoryPage& page, std::span<const StripeId> ids,
-                                       std::set<NodeId> omitted_ids) {
+                                       const InventoryPage& page, std::span<const StripeId> ids) {
   std::vector<StripeCompactor::Victim> victims;
   const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
   const auto is_undecodable = [&](StripeId id) {
@@ -275,26 +246,37 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
   if (std::ranges::any_of(ids, may_be_lost))
     has_all_live_blocks = co_await collection_.has_all_live_blocks();
   const double put_expansion = estimate_put_expansion(placement_, peers_);
-  for (auto [id, garbage_ratio] : estimates) {
-    const StripeGroup& group = table->groups[id.group_index];
-    const StripeInventory& inventory = page.stripes.at(id);
-    // An omitted member keeps its fragment.
-    const double expansion =
-        omitted_ids.empty() ? get_expansion(group.code)
-                            : static_cast<double>(inventory.copies.size()) / group.code.data_count;
+  // Returns the garbage_ratio of a Victim, and whether it justifies copying the stripe.
+  const auto evaluate_garbage = [&](double garbage_ratio, double expansion) {
     // Negative if the survivors would take more space in their new layout than the stripe does.
     const double freed_ratio = 1 - (1 - garbage_ratio) * put_expansion / expansion;
     // The parity that a wider code would save counts as garbage.
     garbage_ratio = std::max(garbage_ratio, freed_ratio);
-    if (!inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
-        (omitted_ids.empty() && can_free_full_member(placement_, peers_, group)) ||
-        (garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0)) {
-      victims.push_back({table, id, inventory, garbage_ratio,
-                         /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
-                         /*may_lose_new_copies=*/may_be_lost(id) && may_lack_objects, omitted_ids});
+    return std::pair(garbage_ratio,
+                     garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0);
+  };
+  for (const auto& [id, garbage] : estimates) {
+    const StripeGroup& group = table->groups[id.group_index];
+    const StripeInventory& inventory = page.stripes.at(id);
+    const double expansion = get_expansion(group.code);
+    auto [garbage_ratio, is_victim] =
+        evaluate_garbage(garbage.dead_ratio + garbage.duplicate_ratio, expansion);
+    if (page.status.ok()) {
+      is_victim |= !inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
+                   can_free_full_member(placement_, peers_, group);
+    } else {
+      // An absent member frees no space yet, and a put cannot deduplicate against its stripes.
+      const bool is_due = garbage_ratio > collection_.max_garbage_ratio;
+      std::tie(garbage_ratio, is_victim) = evaluate_garbage(
+          garbage.dead_ratio, static_cast<double>(inventory.copies.size()) / group.code.data_count);
+      if (is_due && !is_victim && !inventory.is_used) record_error(id, page.status);
     }
+    if (!is_victim) continue;
+    victims.push_back({table, id, inventory, garbage_ratio,
+                       /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
+                       /*may_lose_new_copies=*/may_be_lost(id) && may_lack_objects});
   }
-  compactor_.add_victims(std::move(victims));
+  co_await compactor_.add_victims(std::move(victims));
 }
 
 }  // namespace varve::store

@@ -8,14 +8,12 @@ namespace varve::store {
 struct StripeCollection {
   // A cycle whose marking is complete.
   GcEpoch epoch{};
-  // Of a table that was read before the epoch began. Only the groups that have not changed since
-  // are collected while a node is down.
-  TableVersion initial_table_version{};
   LiveBlockFinder find_live_blocks;
   // A stripe is compacted if more than this share of its bytes is garbage.
   double max_garbage_ratio = 0;
-  // Failed groups and stripes are tried again until none has succeeded for this long. A last pass
-  // then leaves out a node that is still down.
+  // If not empty, the node takes its share of the groups of these nodes instead of its own.
+  std::set<NodeId> replaced_ids{};
+  // Failed groups and stripes are tried again until none has succeeded for this long.
   Duration retry_timeout = 12s;
   // The stripes below this value of get_fragment_sort_key are skipped.
   uint64_t cursor = 0;
@@ -29,15 +27,16 @@ struct StripeCollection {
   std::function<Task<bool>()> has_all_live_blocks = []() -> Task<bool> { co_return false; };
 };
 
-// Returns the groups whose stripes node_id collects.
-std::vector<GroupIndex> list_led_groups(const PartitionTable& table, NodeId node_id);
+// Returns the groups whose stripes node_id collects. See StripeCollection::replaced_ids.
+std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId node_id,
+                                             const std::set<NodeId>& replaced_ids = {});
 
 // Returns the max_garbage_ratio for nodes with this usage, which falls with their free space.
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough);
 
-// One node's part of one cycle: in the groups that the node leads, it has a StripeCompactor compact
+// One node's part of one cycle: in its assigned groups, it has a StripeCompactor compact
 // the stripes with much garbage, all that must be narrowed, and the narrow ones of full nodes.
-// Safety needs neither a single leader nor an end. Thread: owned by one event loop.
+// Safety needs neither a single collector per group nor an end. Thread: owned by one event loop.
 class StripeCollector {
  public:
   StripeCollector(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
@@ -51,7 +50,7 @@ class StripeCollector {
  private:
   struct Estimate {
     StripeId id;
-    double garbage_ratio = 0;
+    GarbageEstimate garbage;
   };
   // Stripes of one group: those of ids in range, or all in range if ids is empty.
   struct Selection {
@@ -61,23 +60,18 @@ class StripeCollector {
 
   // Fails only if the epoch has ended.
   Task<Status> collect_selection(Selection selection);
-  bool may_collect_without_failed_node(const PartitionTable& table, InventoryRange range,
-                                       const InventoryPage& page) const;
-  // Selects victims among the stripes of selection that can do without the failed node of page.
-  Task<> collect_without_failed_node(std::shared_ptr<const PartitionTable> table,
-                                     const Selection& selection, const InventoryPage& page);
   void record_outcome(StripeId id, const Status& status);
   // Ignores an ok status. After a transient error, the next pass tries the stripe again.
   void record_error(StripeId id, const Status& status);
   std::vector<Selection> take_failed_selections();
-  std::vector<StripeId> list_candidates(const PartitionTable& table,
-                                        const InventoryPage& page) const;
+  std::vector<StripeId> list_candidates(const PartitionTable& table, const Selection& selection,
+                                        const InventoryPage& page);
   // Omits the stripes whose manifests are unreadable, and records their errors.
   Task<std::vector<Estimate>> estimate_stripes(const PartitionTable& table,
                                                const InventoryPage& page,
                                                std::span<const StripeId> ids);
   Task<> select_victims(std::shared_ptr<const PartitionTable> table, const InventoryPage& page,
-                        std::span<const StripeId> ids, std::set<NodeId> omitted_ids = {});
+                        std::span<const StripeId> ids);
 
   meta::NodeContext context_;
   PlacementView& placement_;
@@ -93,7 +87,6 @@ class StripeCollector {
   std::map<GroupIndex, std::set<StripeId>> failed_ids_;
   std::map<StripeId, Status> space_errors_;
   MonotonicTime progress_time_;
-  bool is_last_pass_ = false;
   size_t stripes_since_cursor_ = 0;
   uint64_t sampled_stripe_count_ = 0;
   StripeCompactor compactor_;

@@ -12,13 +12,15 @@ namespace varve::store {
 
 namespace {
 
-// A stripe takes at least five round trips in series, and a batch four.
+// A stripe takes at least three round trips in series, and a batch seven.
 constexpr size_t max_worker_count = 8;
 constexpr size_t max_concurrent_batch_count = 3;
 // Copying a stripe with less garbage only narrows it.
 constexpr double min_freeing_ratio = 1.0 / 16;
 constexpr size_t batch_survivor_count = 4096;
 constexpr size_t max_batch_block_count = 32 * 1024;
+// A verdict costs each member a read of etcd.
+constexpr size_t max_dead_batch_stripe_count = 256;
 // The batches in flight and their parity, and as much again for space that is not yet freed.
 constexpr uint64_t min_headroom_for_batches =
     4 * max_concurrent_batch_count * batch_survivor_count * block_size;
@@ -82,13 +84,6 @@ Task<Status> put_and_record(ObjectStore& store, std::vector<EncodedObject> survi
       "a store node may have lost the new copies of a stripe's blocks");
 }
 
-void add_fragment_keys(StripeId id, const StripeInventory& inventory,
-                       FragmentClient::KeysByNode& keys_by_node) {
-  for (const auto& [index, node_id] : inventory.copies) {
-    keys_by_node[node_id].push_back(encode_fragment_key({id, index}));
-  }
-}
-
 }  // namespace
 
 // Puts avoid a full node even at the cost of a narrower code, so widening alone cannot free it.
@@ -124,21 +119,81 @@ StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& place
       manifests_(manifests),
       find_live_blocks_(std::move(find_live_blocks)),
       handle_outcome_(std::move(handle_outcome)),
-      id_{context.runtime.get_random()},
       request_{.priority = Priority::compaction, .gc_epoch = epoch},
       fragments_(context, placement, peers),
+      list_writer_(context, placement, peers),
       batch_slots_(max_concurrent_batch_count) {}
 
-void StripeCompactor::add_victims(std::vector<Victim> victims) {
-  std::ranges::move(victims, std::back_inserter(victims_));
+Task<> StripeCompactor::add_victims(std::vector<Victim> victims) {
+  if (victims.empty()) co_return;
+  std::vector<StripeId> ids(victims.size());
+  std::ranges::transform(victims, ids.begin(), &Victim::id);
+  Result<DropList> list = co_await list_writer_.commit_victims(victims.front().table->version,
+                                                               request_.gc_epoch, std::move(ids));
+  if (!list.ok()) {
+    for (const Victim& victim : victims) report_failure(victim, list.status());
+    co_return;
+  }
+  lists_.push_back(std::make_shared<DropList>(*std::move(list)));
+  for (Victim& victim : victims) victim.list = lists_.back();
+  co_await confirm_victims(victims);
   std::ranges::sort(victims_, {}, &Victim::garbage_ratio);
   while (!victims_.empty() && workers_.size() < max_worker_count) workers_.spawn(run_worker());
+}
+
+Task<> StripeCompactor::confirm_victims(std::span<Victim> victims) {
+  const std::shared_ptr<const PartitionTable> table = victims.front().table;
+  const StripeGroup& group = table->groups[victims.front().id.group_index];
+  const auto get_key = [](const Victim& victim) {
+    return get_fragment_sort_key(victim.id.group_index, victim.id.unix_time);
+  };
+  while (!victims.empty()) {
+    const RestartDetector restarts(peers_, *table);
+    const InventoryRange range{get_key(victims.front()), get_key(victims.back())};
+    InventoryPage page =
+        co_await fragments_.list_stripes(request_, *table, range, victims.front().list->revision);
+    Status status = page.has_synchronized_quorum ? Status() : page.status;
+    // All members must have lacked the mark at one moment. Otherwise each can respond between a
+    // rollback and the comparison that restores its marks.
+    if (!page.has_synchronized_quorum && restarts.has_any_restarted(group.members) &&
+        is_rule_enforced("stripe.retirement_spans_no_restart")) {
+      status = absl::UnavailableError("a store node has restarted during a retirement");
+    }
+    // The marks of an older cycle lack the blocks that puts have come to rely on since.
+    const bool has_epoch_ended =
+        page.gc_epoch > request_.gc_epoch && is_rule_enforced("stripe.marks_are_of_current_epoch");
+    const uint64_t last_key =
+        page.remaining_range ? page.remaining_range->first_key - 1 : UINT64_MAX;
+    for (; !victims.empty() && get_key(victims.front()) <= last_key; victims = victims.subspan(1)) {
+      Victim& victim = victims.front();
+      StripeInventory& inventory = page.stripes[victim.id];
+      if (has_epoch_ended ||
+          (inventory.is_used && is_rule_enforced("stripe.used_stripe_is_kept"))) {
+        ++result_.used_stripe_count;
+      } else if (!status.ok()) {
+        report_failure(victim, status);
+      } else if (victim.inventory.is_decodable(group.code) ? !inventory.is_decodable(group.code)
+                                                           : !page.status.ok()) {
+        report_failure(victim, absl::UnavailableError("a victim has too few responsive holders"));
+      } else {
+        victim.inventory = std::move(inventory);
+        victim.has_absent_member = !page.status.ok();
+        victims_.push_back(std::move(victim));
+      }
+    }
+  }
+}
+
+void StripeCompactor::report_failure(const Victim& victim, const Status& status) {
+  // A used stripe cannot be dropped in this cycle, so retrying it would only delay the next.
+  if (!victim.inventory.is_used) handle_outcome_(victim.id, status);
 }
 
 Task<> StripeCompactor::finish_victims() {
   co_await workers_.wait_until_empty();
   co_await finish_batch(std::exchange(dead_batch_, {}));
   co_await finish_batch(std::exchange(copy_batch_, {}));
+  for (const auto& list : std::exchange(lists_, {})) co_await list_writer_.remove_list(*list);
   group_timeouts_.clear();
   space_error_ = narrowing_error_ = {};
 }
@@ -159,80 +214,45 @@ Task<> StripeCompactor::run_worker() {
     }
     if (status.ok()) status = co_await compact_stripe(victim);
     if (absl::IsDeadlineExceeded(status)) group_timeouts_[group_index] = status;
-    // A used stripe cannot be dropped in this cycle, so retrying it would only delay the next.
-    if (!status.ok() && !victim.inventory.is_used) handle_outcome_(victim.id, status);
+    if (!status.ok()) report_failure(victim, status);
+    // Clients may be waiting for this space.
+    if (victims_.empty() && !has_space_for_batches(placement_, peers_))
+      co_await finish_batch(std::exchange(dead_batch_, {}));
   }
 }
 
 Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
-  const auto& [table, id, inventory, garbage_ratio, may_hold_lost_blocks, may_lose_new_copies,
-               omitted_ids] = victim;
-  const StripeCode code = table->groups[id.group_index].code;
-  VARVE_CO_ASSIGN_OR_RETURN(const bool is_unused, co_await retire_stripe(victim));
-  if (!is_unused) {
-    ++result_.used_stripe_count;
-    co_return Status();
-  }
+  const PartitionTable& table = *victim.table;
+  const StripeId id = victim.id;
+  const StripeInventory& inventory = victim.inventory;
+  const StripeCode code = table.groups[id.group_index].code;
   VARVE_CO_ASSIGN_OR_RETURN(const StripeManifest manifest,
                             co_await manifests_.read_manifests(id, code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors, co_await load_survivors(manifest, code, inventory));
   // Without a member, every survivor counts as a new copy. garbage_ratio is only of a sample.
-  if (!omitted_ids.empty() &&
+  if (victim.has_absent_member &&
       !has_net_gain(victim, manifest, survivors, estimate_put_expansion(placement_, peers_))) {
+    co_return absl::UnavailableError("copying a stripe frees no space while a member is down");
+  }
+  if (survivors.empty()) {
+    add_to_batch(dead_batch_, victim, manifest, {});
+    if (dead_batch_.stripes.size() >= max_dead_batch_stripe_count)
+      co_await finish_batch(std::exchange(dead_batch_, {}));
     co_return Status();
   }
   // Without space for whole batches, each stripe is freed before the next is copied.
   const bool is_full = !has_space_for_batches(placement_, peers_) ||
-                       (table->needs_narrowing(table->groups[id.group_index]) &&
+                       (table.needs_narrowing(table.groups[id.group_index]) &&
                         !has_space_for_narrowing(placement_, peers_, min_headroom_for_batches));
   const Semaphore::Permit slot =
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
-  Batch& batch = survivors.empty() ? dead_batch_ : copy_batch_;
-  add_to_batch(batch, victim, manifest, std::move(survivors));
-  if (is_full || batch.survivors.size() >= batch_survivor_count ||
-      batch.block_count >= max_batch_block_count) {
-    co_await finish_batch(std::exchange(batch, {}));
+  if (is_full) co_await finish_batch(std::exchange(dead_batch_, {}));
+  add_to_batch(copy_batch_, victim, manifest, std::move(survivors));
+  if (is_full || copy_batch_.survivors.size() >= batch_survivor_count ||
+      copy_batch_.block_count >= max_batch_block_count) {
+    co_await finish_batch(std::exchange(copy_batch_, {}));
   }
   co_return Status();
-}
-
-// A member that lacked its fragment may receive it from a writer or a former holder at any time.
-Task<Result<bool>> StripeCompactor::retire_stripe(const Victim& victim) {
-  const PartitionTable& table = *victim.table;
-  const StripeId id = victim.id;
-  StripeInventory inventory = victim.inventory;
-  const std::vector<NodeId>& members = table.groups[id.group_index].members;
-  for (FragmentIndex index = 0; index < members.size(); ++index) {
-    if (table.members.contains(members[index]) && !victim.omitted_ids.contains(members[index]) &&
-        is_rule_enforced("stripe.retire_at_every_member")) {
-      inventory.copies.insert({index, members[index]});
-    }
-  }
-  FragmentClient::KeysByNode keys_by_node;
-  add_fragment_keys(id, inventory, keys_by_node);
-  FragmentClient::Request request = request_;
-  request.table_version = table.version;
-  const RestartDetector restarts(peers_, table);
-  // One round misses a put that follows the restart of an early node and precedes the rollback of a
-  // late one. It can also miss a mark that moves in a handoff.
-  for (int round = is_rule_enforced("stripe.retire_in_two_rounds") ? 0 : 1; round < 2; ++round) {
-    const auto responses =
-        co_await fragments_.send_keys(request, retire_fragments_method, keys_by_node, id_);
-    for (const auto& [node_id, keys] : keys_by_node) {
-      VARVE_CO_ASSIGN_OR_RETURN(const Buffer response, responses.at(node_id));
-      VARVE_CO_ASSIGN_OR_RETURN(const auto is_unused, parse_presence_list(response, keys.size()));
-      if (std::ranges::count(is_unused, false) > 0) co_return false;
-    }
-  }
-  // All nodes must have lacked the mark at one moment. Otherwise each can respond between a
-  // rollback and the comparison that restores its marks.
-  std::vector<NodeId> node_ids;
-  for (const auto& [node_id, keys] : keys_by_node) node_ids.push_back(node_id);
-  if (restarts.has_any_restarted(node_ids) &&
-      is_rule_enforced("stripe.retirement_spans_no_restart")) {
-    co_return absl::UnavailableError("a store node has restarted during a retirement");
-  }
-  co_return true;
 }
 
 // Returns the marked blocks, in the order of manifest. The locators could not tell which blocks are
@@ -276,6 +296,7 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   const StripeGroup& group = victim.table->groups[victim.id.group_index];
   RetiredStripe& stripe = batch.stripes.emplace_back();
   stripe.id = victim.id;
+  stripe.list = victim.list;
   for (const FragmentCopy& copy : victim.inventory.copies)
     stripe.holder_ids.push_back(copy.node_id);
   stripe.reason = survivors.empty() ? "dead" : "garbage";
@@ -286,8 +307,6 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
     std::ranges::move(survivors, std::back_inserter(batch.survivors));
     return;
   }
-  add_fragment_keys(victim.id, victim.inventory, batch.dropped_keys);
-  batch.has_omitted_node |= !victim.omitted_ids.empty();
   // The sweep has removed the locators of the other blocks.
   auto entry = manifest.begin();
   for (EncodedObject& block : survivors) {
@@ -295,7 +314,8 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
     for (const NodeId owner : victim.table->get_entry(block.hash).owners) {
       // The next sweep of an owner that is down finds the locator obsolete.
       if (peers_.is_writable(owner))
-        batch.dropped_keys[owner].push_back(encode_locator_key(block.hash, entry->locator));
+        batch.obsolete_locator_keys[owner].push_back(
+            encode_locator_key(block.hash, entry->locator));
     }
     stripe.copied_bytes += block.bytes.size();
     batch.survivors.push_back(std::move(block));
@@ -318,7 +338,7 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   // duplicates. Even as copies, the other blocks then take less space than their fragment.
   const double min_ratio = victim.inventory.is_decodable(group.code) ? 1 : 1 - 1.0 / copy_count;
   batch.has_duplicates |=
-      victim.omitted_ids.empty() && victim.garbage_ratio >= min_ratio && stripe.copied_bytes > 0;
+      !victim.has_absent_member && victim.garbage_ratio >= min_ratio && stripe.copied_bytes > 0;
 }
 
 Task<Status> StripeCompactor::put_survivors(Batch& batch) {
@@ -352,35 +372,48 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
   co_return is_rule_enforced("stripe.drop_follows_copies") ? status : Status();
 }
 
+// stripes are of one list.
+Task<Status> StripeCompactor::drop_stripes(std::span<const RetiredStripe> stripes) {
+  std::vector<StripeId> ids;
+  std::set<NodeId> holder_ids;
+  for (const RetiredStripe& stripe : stripes) {
+    ids.push_back(stripe.id);
+    holder_ids.insert(stripe.holder_ids.begin(), stripe.holder_ids.end());
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const DropList verdict, co_await list_writer_.commit_verdict(
+                                                        *stripes.front().list, std::move(ids)));
+  co_return co_await list_writer_.deliver_verdict(verdict, std::move(holder_ids));
+}
+
 Task<> StripeCompactor::finish_batch(Batch batch) {
   static prometheus::Counter& copied_bytes = get_counter(
       "varve_store_stripe_copied_bytes_total", "Bytes that compaction copied out of stripes.");
   const Status put_status = co_await put_survivors(batch);
-  FragmentClient::ResponsesByNode responses;
-  if (put_status.ok()) {
-    responses =
-        co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys, id_);
-  }
-  // Further crashes would undo unsaved drops, and with the omitted fragment revive the stripe.
-  if (put_status.ok() && batch.has_omitted_node) {
-    for (auto& [node_id, keys] : batch.dropped_keys) keys.clear();
-    co_await fragments_.send_keys(request_, drop_records_method, batch.dropped_keys, id_);
-  }
-  for (const RetiredStripe& stripe : batch.stripes) {
+  std::map<meta::Revision, std::vector<RetiredStripe>> stripes_by_list;
+  for (RetiredStripe& stripe : batch.stripes)
+    stripes_by_list[stripe.list->revision].push_back(std::move(stripe));
+  const auto finish_stripes = [&](size_t list_index) -> Task<Status> {
+    const auto& stripes = std::next(stripes_by_list.begin(), std::ptrdiff_t(list_index))->second;
     Status status = put_status;
-    for (const NodeId id : stripe.holder_ids) {
-      if (status.ok()) status = responses.at(id).status();
+    if (status.ok()) status = co_await drop_stripes(stripes);
+    for (const RetiredStripe& stripe : stripes) {
+      handle_outcome_(stripe.id, status);
+      if (!status.ok()) continue;
+      ++result_.dropped_stripe_count;
+      result_.garbage_bytes += stripe.garbage_bytes;
+      result_.copied_bytes += stripe.copied_bytes;
+      copied_bytes.Increment(static_cast<double>(stripe.copied_bytes));
+      get_counter("varve_store_collected_stripes_total", "Stripes that collection dropped.",
+                  {{"reason", stripe.reason}})
+          .Increment();
     }
-    handle_outcome_(stripe.id, status);
-    if (!status.ok()) continue;
-    ++result_.dropped_stripe_count;
-    result_.garbage_bytes += stripe.garbage_bytes;
-    result_.copied_bytes += stripe.copied_bytes;
-    copied_bytes.Increment(static_cast<double>(stripe.copied_bytes));
-    get_counter("varve_store_collected_stripes_total", "Stripes that collection dropped.",
-                {{"reason", stripe.reason}})
-        .Increment();
-  }
+    co_return status;
+  };
+  const Status status =
+      co_await attempt_each_concurrently(stripes_by_list.size(), max_worker_count, finish_stripes);
+  // Otherwise the next sweep finds the locators obsolete.
+  if (status.ok())
+    co_await fragments_.send_keys(request_, drop_locators_method, batch.obsolete_locator_keys);
 }
 
 }  // namespace varve::store

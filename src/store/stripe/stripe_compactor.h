@@ -2,6 +2,7 @@
 
 #include "runtime/semaphore.h"
 #include "store/client/manifest_reader.h"
+#include "store/server/drop_list_writer.h"
 #include "store/stripe/garbage_estimate.h"
 
 namespace varve::store {
@@ -18,8 +19,8 @@ struct StripeCompactionResult {
 bool can_free_full_member(const PlacementView& placement, const StorePeers& peers,
                           const StripeGroup& group);
 
-// Compacts stripes in the background, those with the most garbage first. Each is retired at its
-// holders, its marked blocks are put again, and its fragments are dropped.
+// Compacts stripes in the background, those with the most garbage first. They enter a drop list,
+// their marked blocks are put again, and a verdict has their fragments dropped.
 // Thread: owned by one event loop.
 class StripeCompactor {
  public:
@@ -33,8 +34,9 @@ class StripeCompactor {
     // The holders of the absent fragments may be running on empty directories. If they return to
     // their own, this stripe is whole again, and the new copies of its live blocks are lost.
     bool may_lose_new_copies = false;
-    // These nodes are left out of the retirement, and keep their fragments for a later cycle.
-    std::set<NodeId> omitted_ids{};
+    // A member has not responded. It drops its fragment when it returns, which frees no space now.
+    bool has_absent_member = false;
+    std::shared_ptr<const DropList> list{};  // Set by add_victims.
   };
   // Receives ok for a dropped stripe, and nothing for a used one.
   using OutcomeHandler = std::function<void(StripeId, const Status&)>;
@@ -44,7 +46,9 @@ class StripeCompactor {
                   ObjectStore& store, ManifestReader& manifests, GcEpoch epoch,
                   LiveBlockFinder find_live_blocks, OutcomeHandler handle_outcome);
 
-  void add_victims(std::vector<Victim> victims);
+  // Commits a drop list of victims, which are of one group and table and in ascending order, and
+  // starts compacting those that no put has used.
+  Task<> add_victims(std::vector<Victim> victims);
   // Returns when every victim has had its outcome.
   Task<> finish_victims();
   const StripeCompactionResult& get_result() const { return result_; }
@@ -52,6 +56,7 @@ class StripeCompactor {
  private:
   struct RetiredStripe {
     StripeId id;
+    std::shared_ptr<const DropList> list;
     std::vector<NodeId> holder_ids;
     const char* reason = nullptr;
     uint64_t garbage_bytes = 0;
@@ -60,23 +65,24 @@ class StripeCompactor {
   struct Batch {
     std::vector<RetiredStripe> stripes;
     std::vector<EncodedObject> survivors;
-    FragmentClient::KeysByNode dropped_keys;
+    FragmentClient::KeysByNode obsolete_locator_keys;
     size_t block_count = 0;
     uint64_t stored_bytes = 0;    // Of the stripes, with their parity.
     bool has_duplicates = false;  // Survivors with another copy, whose put takes no space.
-    bool has_omitted_node = false;
   };
 
+  // Lists the victims again, at members that have loaded their list. No put can use one afterwards.
+  Task<> confirm_victims(std::span<Victim> victims);
+  void report_failure(const Victim& victim, const Status& status);
   Task<> run_worker();
   Task<Status> compact_stripe(const Victim& victim);
-  // Returns whether no holder has used the stripe in this epoch.
-  Task<Result<bool>> retire_stripe(const Victim& victim);
   Task<Result<std::vector<EncodedObject>>> load_survivors(const StripeManifest& manifest,
                                                           StripeCode code,
                                                           const StripeInventory& inventory);
   void add_to_batch(Batch& batch, const Victim& victim, const StripeManifest& manifest,
                     std::vector<EncodedObject> survivors);
   Task<Status> put_survivors(Batch& batch);
+  Task<Status> drop_stripes(std::span<const RetiredStripe> stripes);
   Task<> finish_batch(Batch batch);
 
   PlacementView& placement_;
@@ -85,10 +91,11 @@ class StripeCompactor {
   ManifestReader& manifests_;
   const LiveBlockFinder find_live_blocks_;
   const OutcomeHandler handle_outcome_;
-  const CollectorId id_;
   const FragmentClient::Request request_;
   FragmentClient fragments_;
-  std::vector<Victim> victims_;  // By ascending garbage_ratio.
+  DropListWriter list_writer_;
+  std::vector<std::shared_ptr<const DropList>> lists_;  // finish_victims removes them.
+  std::vector<Victim> victims_;                         // By ascending garbage_ratio.
   // Stripes without survivors are deleted apart from the others, since that takes no space.
   Batch dead_batch_, copy_batch_;
   Semaphore batch_slots_;

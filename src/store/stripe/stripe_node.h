@@ -13,14 +13,16 @@ struct StripeNode {
              const StoreNodeOptions& options)
       : placement(view),
         peers(context, placement, options.peers),
-        repairer(context, store, placement, peers, options),
-        service(context, store, placement, repairer),
+        drop_lists(context, store, placement, peers),
+        repairer(context, store, placement, peers, drop_lists, options),
+        service(context, store, placement, drop_lists, repairer),
         scrubber(context, store, placement, peers, repairer),
         locator_scrubber(context, store, placement, peers),
         unique_bytes(store, placement) {}
 
   PlacementView& placement;
   StorePeers peers;
+  DropLists drop_lists;
   StripeRepairer repairer;
   FragmentService service;
   StripeScrubber scrubber;
