@@ -23,15 +23,30 @@ Result<std::string> parse_name(std::string_view text) {
   return std::string(text);
 }
 
-Result<std::string> parse_existing_name(std::string_view text) {
-  VARVE_RETURN_IF_ERROR(disk::parse_disk_name(text));
+Result<std::string> parse_snapshot_name(std::string_view text) {
+  VARVE_ASSIGN_OR_RETURN(const disk::DiskName parsed, disk::parse_disk_name(text));
+  VARVE_RETURN_IF_ERROR(validate_name(parsed.name));
   return std::string(text);
 }
 
 Result<admin::Point> parse_snapshot_point(std::string_view text) {
   admin::Point point;
-  VARVE_ASSIGN_OR_RETURN(*point.mutable_snapshot(), parse_existing_name(text));
+  VARVE_ASSIGN_OR_RETURN(*point.mutable_snapshot(), parse_snapshot_name(text));
   return point;
+}
+
+// Returns the --project of app or of a command above it. The whole command line has been split.
+std::string find_project_name(const CLI::App& app) {
+  const CLI::Option* option = app.get_option_no_throw("--project");
+  if (option != nullptr && option->count() > 0) return option->results().back();
+  if (app.get_parent() == nullptr) return std::string(default_project_name);
+  return find_project_name(*app.get_parent());
+}
+
+// Adapts parse(project_name, text) to add_parsed_option.
+template <typename Parser>
+auto bind_project(const CLI::App& app, Parser parse) {
+  return [&app, parse](std::string_view text) { return parse(find_project_name(app), text); };
 }
 
 Result<std::string> parse_path(std::string_view text) {
@@ -75,6 +90,8 @@ CommandLine::CommandLine()
 void CommandLine::add_global_options(CLI::App& app) {
   add_path_option(app, "--cluster", options_.cluster_path,
                   "cluster.toml or its directory (default: $VARVE_CLUSTER, else ./varve-cluster)");
+  add_parsed_option(app, "--project", "NAME", options_.project_name, parse_name,
+                    "The project of every name that is not PROJECT/NAME (default: default)");
   app.add_flag("--json", options_.is_json, "Print the result as JSON");
 }
 
@@ -139,9 +156,35 @@ CLI::Option* add_name_option(CLI::App& app, const std::string& name, std::string
       ->required(!name.starts_with('-'));
 }
 
+Result<std::string> parse_scoped_name(std::string_view project_name, std::string_view text) {
+  std::string name = make_scoped_name(project_name, text);
+  VARVE_RETURN_IF_ERROR(validate_scoped_name(name));
+  return name;
+}
+
+Result<std::string> parse_existing_name(std::string_view project_name, std::string_view text) {
+  std::string name = make_scoped_name(project_name, text);
+  VARVE_RETURN_IF_ERROR(disk::parse_disk_name(name));
+  return name;
+}
+
+CLI::Option* add_scoped_name_option(CLI::App& app, const std::string& name, std::string& target,
+                                    const std::string& description) {
+  return add_parsed_option(app, name, "NAME", target, bind_project(app, parse_scoped_name),
+                           description)
+      ->required(!name.starts_with('-'));
+}
+
+CLI::Option* add_snapshot_name_option(CLI::App& app, const std::string& name, std::string& target,
+                                      const std::string& description) {
+  return add_parsed_option(app, name, "NAME", target, parse_snapshot_name, description)->required();
+}
+
 CLI::Option* add_disk_option(CLI::App& app, const std::string& name, std::string& target,
                              const std::string& description) {
-  return add_parsed_option(app, name, "NAME", target, parse_existing_name, description)->required();
+  return add_parsed_option(app, name, "NAME", target, bind_project(app, parse_existing_name),
+                           description)
+      ->required();
 }
 
 CLI::Option* add_path_option(CLI::App& app, const std::string& name, std::string& target,
@@ -162,11 +205,11 @@ Result<admin::Point> parse_time_point(std::string_view text) {
   return point;
 }
 
-Result<admin::Version> parse_version(std::string_view text) {
+Result<admin::Version> parse_version(std::string_view project_name, std::string_view text) {
   const size_t separator_index = text.find('@');
   admin::Version version;
   VARVE_ASSIGN_OR_RETURN(*version.mutable_name(),
-                         parse_existing_name(text.substr(0, separator_index)));
+                         parse_existing_name(project_name, text.substr(0, separator_index)));
   if (separator_index == std::string_view::npos) return version;
   const std::string_view point = text.substr(separator_index + 1);
   if (point.starts_with(disk::snapshot_point_prefix)) {
@@ -182,7 +225,7 @@ Result<admin::Version> parse_version(std::string_view text) {
 
 CLI::Option* add_version_option(CLI::App& app, const std::string& name, admin::Version& target,
                                 const std::string& description) {
-  return add_parsed_option(app, name, "NAME[@POINT]", target, parse_version,
+  return add_parsed_option(app, name, "NAME[@POINT]", target, bind_project(app, parse_version),
                            description + "; POINT is a sequence number, a time or snapshot:NAME");
 }
 

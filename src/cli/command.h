@@ -92,10 +92,16 @@ CLI::Option* add_bounded_option(CLI::App& app, const std::string& name, Target& 
   return add_parsed_option(app, name, "N", target, parse, description);
 }
 
-// Adds a name of a disk, image or client; it is required unless name starts with a dash.
+// Adds a name that belongs to no project; it is required unless name starts with a dash.
 CLI::Option* add_name_option(CLI::App& app, const std::string& name, std::string& target,
                              const std::string& description);
-// Like add_name_option, for an existing disk or image: NAME or NAME:ID.
+// Like add_name_option, for a disk, image or group. target is scoped: see base/project_name.h.
+CLI::Option* add_scoped_name_option(CLI::App& app, const std::string& name, std::string& target,
+                                    const std::string& description);
+// For an existing snapshot: NAME or NAME:ID.
+CLI::Option* add_snapshot_name_option(CLI::App& app, const std::string& name, std::string& target,
+                                      const std::string& description);
+// Like add_scoped_name_option, for an existing disk or image: NAME or NAME:ID.
 CLI::Option* add_disk_option(CLI::App& app, const std::string& name, std::string& target,
                              const std::string& description);
 // Refuses an empty path, which an unset shell variable yields, instead of using the default.
@@ -103,7 +109,9 @@ CLI::Option* add_path_option(CLI::App& app, const std::string& name, std::string
                              const std::string& description);
 CLI::Option* add_node_id_option(CLI::App& app, const std::string& name, NodeId& target);
 Result<admin::Point> parse_time_point(std::string_view text);
-Result<admin::Version> parse_version(std::string_view text);
+Result<std::string> parse_scoped_name(std::string_view project_name, std::string_view text);
+Result<std::string> parse_existing_name(std::string_view project_name, std::string_view text);
+Result<admin::Version> parse_version(std::string_view project_name, std::string_view text);
 // Adds NAME or NAME@POINT.
 CLI::Option* add_version_option(CLI::App& app, const std::string& name, admin::Version& target,
                                 const std::string& description);
@@ -135,6 +143,8 @@ void add_group_timeline_command(CommandLine& command_line, CLI::App& parent);
 void add_operation_commands(CommandLine& command_line);
 void add_snapshot_commands(CommandLine& command_line);
 void add_group_history_commands(CommandLine& command_line, CLI::App& group);
+void add_project_commands(CommandLine& command_line);
+void add_token_commands(CommandLine& command_line);
 void add_client_commands(CommandLine& command_line);
 void add_bench_commands(CommandLine& command_line);
 

@@ -65,7 +65,11 @@ Status run_session(const GlobalOptions& options, const SessionFunction& function
                    const node::Path& state_directory) {
   VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
                          node::load_cluster_config(options.get_cluster_path()));
-  return run_session(config, options.is_json, function, state_directory);
+  const auto run_in_project = [&](Session& session) {
+    session.project_name = options.project_name;
+    return function(session);
+  };
+  return run_session(config, options.is_json, run_in_project, state_directory);
 }
 
 }  // namespace varve::cli

@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "base/project_name.h"
 #include "control/admin_client.h"
 #include "node/cluster_config.h"
 
@@ -12,6 +13,7 @@ inline constexpr const char* known_servers_file_name = "known-servers";
 
 struct GlobalOptions {
   std::string cluster_path;
+  std::string project_name = std::string(default_project_name);
   bool is_json = false;
 
   // --cluster, else $VARVE_CLUSTER, else ./varve-cluster.
@@ -25,6 +27,7 @@ struct Session {
   const rpc::TlsContext* tls;  // Null for a plaintext cluster.
   control::AdminClient& admin;
   bool is_json;
+  std::string project_name = std::string(default_project_name);
 };
 
 using SessionFunction = std::function<Task<Status>(Session&)>;

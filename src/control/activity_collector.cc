@@ -1,6 +1,6 @@
 #include "control/activity_collector.h"
 
-#include "disk/catalog/catalog_index.h"
+#include "disk/catalog/catalog.h"
 #include "disk/operations/disk_activity.h"
 #include "disk/protocol/owner_protocol.h"
 #include "history/history_queries.h"
@@ -38,17 +38,25 @@ Task<> ActivityCollector::add_shares_of_removed_images() {
   std::erase_if(disks_, [](admin::Disk* disk) { return disk->activity().image_shares().empty(); });
   if (disks_.empty()) co_return;
   // If the images are unknown, every share counts, so that private_bytes stays an upper bound.
-  std::set<uint64_t> image_ids;
-  const Result<disk::CatalogSnapshot> catalog =
-      co_await run_with_timeout(request_timeout, disk::read_image_catalog(context_.meta));
-  if (catalog.ok()) {
-    for (const disk::VersionedDisk& image : catalog->disks) image_ids.insert(image.value.id());
+  std::set<std::string> image_keys;
+  for (const admin::Disk* disk : disks_) {
+    for (const disk::ImageShare& share : disk->activity().image_shares())
+      image_keys.insert(disk::get_disk_key(DiskId{share.image_id()}));
+  }
+  const auto images = co_await run_with_timeout(
+      request_timeout,
+      disk::read_current_values(context_.meta, {image_keys.begin(), image_keys.end()}));
+  image_keys.clear();
+  for (const meta::KeyValue& image : images.value_or(std::vector<meta::KeyValue>())) {
+    if (image.exists()) image_keys.insert(image.key);
   }
   for (admin::Disk* disk : disks_) {
     disk::DiskActivity& activity = *disk->mutable_activity();
     uint64_t private_bytes = activity.private_bytes();
-    for (const disk::ImageShare& share : activity.image_shares())
-      private_bytes += image_ids.contains(share.image_id()) ? 0 : share.byte_count();
+    for (const disk::ImageShare& share : activity.image_shares()) {
+      if (!image_keys.contains(disk::get_disk_key(DiskId{share.image_id()})))
+        private_bytes += share.byte_count();
+    }
     activity.set_private_bytes(std::min(private_bytes, disk->size_bytes()));
     activity.clear_image_shares();
   }

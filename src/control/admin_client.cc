@@ -236,10 +236,14 @@ Task<Result<std::vector<admin::Disk>>> AdminClient::list_disks(admin::ListDisks 
     *query.mutable_list_disks() = filter;
     VARVE_CO_ASSIGN_OR_RETURN(const auto page, co_await run_query(std::move(query)));
     disks.insert(disks.end(), page.disks().begin(), page.disks().end());
-    if (!page.has_more_disks() || disks.empty()) co_return disks;
+    if (!page.has_more_disks() || disks.empty()) break;
     filter.set_after_name(disks.back().name());
     filter.set_after_id(disks.back().id());
   }
+  std::ranges::sort(disks, {}, [](const admin::Disk& disk) {
+    return std::pair<std::string_view, uint64_t>(disk.name(), disk.id());
+  });
+  co_return disks;
 }
 
 }  // namespace varve::control

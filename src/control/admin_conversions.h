@@ -35,6 +35,8 @@ inline admin::Disk convert_disk(const disk::DiskRecord& record, NodeId owner_id)
   disk.set_max_bytes_per_second(record.settings().max_bytes_per_second());
   disk.set_created_at_ns(record.created_at_ns());
   if (record.is_deleted()) disk.set_deleted_at_ns(record.deleted_at_ns());
+  *disk.mutable_label_list() = record.settings().label_list();
+  disk.set_is_published(record.settings().is_published());
   disk.set_owner_node_id(get_value(owner_id));
   return disk;
 }

@@ -1,6 +1,7 @@
 #include "control/attachment_changes.h"
 
 #include "base/parse.h"
+#include "base/project_name.h"
 #include "control/grant_revocation.h"
 #include "control/grants.h"
 #include "disk/catalog/catalog.h"
@@ -84,7 +85,7 @@ Task<Result<admin::ChangeResponse>> apply_attachment_change(meta::NodeContext co
                               co_await copy_grants(context.meta, change.copy_grants(), guard));
     response.set_affected_count(grant_count);
   } else {
-    VARVE_CO_RETURN_IF_ERROR(validate_name(change.unblock().name()));
+    VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(change.unblock().name()));
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto origins,
         co_await disks.call(&disk::DiskAdmin::unblock_origins, change.unblock().name(),

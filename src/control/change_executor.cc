@@ -8,6 +8,7 @@
 #include "control/group_handlers.h"
 #include "control/loss_recovery.h"
 #include "control/node_lifecycle.h"
+#include "control/project_handlers.h"
 #include "control/removal_guard.h"
 #include "control/snapshot_handlers.h"
 #include "control/space_checks.h"
@@ -73,6 +74,14 @@ Result<admin::ChangeResponse> make_response(const Result<SequenceNumber>& last_s
 Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change change,
                                                                  meta::OperationGuard guard) {
   switch (change.change_case()) {
+    case admin::Change::kCreateDisks:
+      co_return co_await create_disks(change.create_disks(), guard);
+    case admin::Change::kChangeProject:
+    case admin::Change::kDeleteProject:
+    case admin::Change::kIssueToken:
+    case admin::Change::kRevokeToken:
+    case admin::Change::kChangeImage:
+      co_return co_await apply_project_change(context_, disks_, std::move(change), guard);
     case admin::Change::kCreateSnapshot:
       co_return co_await create_snapshot(disks_, change.create_snapshot(), guard);
     case admin::Change::kRestoreInPlace:
@@ -113,10 +122,6 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
 Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& change,
                                                          const meta::OperationGuard& guard) {
   switch (change.change_case()) {
-    case admin::Change::kCreateDisks:
-      co_return co_await apply_to_each_disk(change.create_disks().disks_size(), [&](size_t index) {
-        return create_disk(change.create_disks().disks(index), guard);
-      });
     case admin::Change::kRunOperation:
       co_return co_await run_operation(change.run_operation(), guard);
     case admin::Change::kCancelOperation:
@@ -191,20 +196,45 @@ Task<Status> ChangeExecutor::run_operation(admin::RunOperation request,
   co_return disk::get_abort_status(record);
 }
 
-Task<Status> ChangeExecutor::create_disk(admin::NewDisk request,
-                                         const meta::OperationGuard& guard) {
+Task<Result<admin::ChangeResponse>> ChangeExecutor::create_disks(
+    const admin::CreateDisks& request, const meta::OperationGuard& guard) {
+  admin::ChangeResponse response;
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await apply_to_each_disk(request.disks_size(), [&](size_t index) -> Task<Status> {
+        VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRecord record,
+                                  co_await create_disk(request.disks(index), guard));
+        if (request.disks_size() == 1) *response.mutable_created_disk() = convert_disk(record, {});
+        co_return Status();
+      }));
+  co_return response;
+}
+
+Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk request,
+                                                           const meta::OperationGuard& guard) {
   disk::NewDisk disk{.name = request.name(),
                      .is_image = request.is_image(),
                      .is_temporary = request.is_temporary(),
-                     .source = request.size_bytes()};
+                     .source = request.size_bytes(),
+                     .id = DiskId{request.id()}};
   if (request.has_version()) disk.source = convert_version(request.version());
-  Duration retention = policy_.default_retention;
+  disk::SettingsChange settings;
   if (request.has_retention_ns()) {
-    VARVE_CO_ASSIGN_OR_RETURN(retention, convert_retention(request.retention_ns()));
+    VARVE_CO_ASSIGN_OR_RETURN(settings.retention, convert_retention(request.retention_ns()));
   }
-  disk.settings.set_retention_ns(retention.count());
+  if (request.max_iops() != 0) settings.max_iops = request.max_iops();
+  if (request.max_bytes_per_second() != 0)
+    settings.max_bytes_per_second = request.max_bytes_per_second();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await check_settings_fit_quota(context_.meta, request.name(), settings));
+  if (request.has_label_list()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a label"));
+    *disk.settings.mutable_label_list() = request.label_list();
+  }
+  disk.settings.set_retention_ns(settings.retention.value_or(policy_.default_retention).count());
   disk.settings.set_is_shared(request.is_shared());
-  co_return get_status(co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), guard));
+  disk.settings.set_max_iops(request.max_iops());
+  disk.settings.set_max_bytes_per_second(request.max_bytes_per_second());
+  co_return co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), guard);
 }
 
 Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request,
@@ -232,6 +262,13 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
   if (request.has_max_bytes_per_second()) {
     settings.max_bytes_per_second = request.max_bytes_per_second();
   }
+  if (request.has_label_list()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a label"));
+    settings.labels = request.label_list();
+  }
+  settings.refuses_shorter_retention = request.refuses_shorter_retention();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await check_settings_fit_quota(context_.meta, request.name(), settings));
   co_return co_await disks_.call(&disk::DiskAdmin::change_settings, request.name(), settings,
                                  guard);
 }

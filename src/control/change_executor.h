@@ -25,7 +25,10 @@ class ChangeExecutor {
  private:
   Task<Status> apply_change_without_result(const admin::Change& change,
                                            const meta::OperationGuard& guard);
-  Task<Status> create_disk(admin::NewDisk request, const meta::OperationGuard& guard);
+  Task<Result<admin::ChangeResponse>> create_disks(const admin::CreateDisks& request,
+                                                   const meta::OperationGuard& guard);
+  Task<Result<disk::DiskRecord>> create_disk(admin::NewDisk request,
+                                             const meta::OperationGuard& guard);
   Task<Status> run_operation(admin::RunOperation request, const meta::OperationGuard& guard);
   Task<Status> delete_disk(std::string name, const admin::Delete& request,
                            const meta::OperationGuard& guard);

@@ -4,6 +4,7 @@
 #include "control/control_methods.h"
 #include "control/grants.h"
 #include "control/group_handlers.h"
+#include "control/project_handlers.h"
 #include "control/snapshot_handlers.h"
 #include "control/usage_estimate.h"
 #include "store/controller/store_controller.h"
@@ -92,19 +93,27 @@ Status ControlPlane::check_credential(const rpc::PeerIdentity& peer) const {
 Task<Result<BufferChain>> ControlPlane::handle_query_request(rpc::RpcRequest request) {
   VARVE_CO_RETURN_IF_ERROR(check_credential(request.peer));
   VARVE_CO_ASSIGN_OR_RETURN(auto query, parse_message<admin::Query>(request.body));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await handle_query(std::move(query)));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await run_query(std::move(query)));
   co_return BufferChain{serialize_message(response)};
 }
 
 Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
   VARVE_CO_RETURN_IF_ERROR(check_credential(request.peer));
   VARVE_CO_ASSIGN_OR_RETURN(const auto message, parse_message<admin::ChangeRequest>(request.body));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const admin::ChangeResponse response,
+      co_await apply_change(message, request.peer.name.empty() ? "anonymous" : request.peer.name));
+  co_return BufferChain{serialize_message(response)};
+}
+
+Task<Result<admin::ChangeResponse>> ControlPlane::apply_change(admin::ChangeRequest message,
+                                                               std::string peer_name) {
   admin::AuditRecord record;
   *record.mutable_id() = message.id();
   record.set_description(describe_change(message.change()));
   record.set_operation_id(
       message.change().run_operation().operation_id().substr(0, max_description_length));
-  record.set_peer_name(request.peer.name.empty() ? "anonymous" : request.peer.name);
+  record.set_peer_name(std::move(peer_name));
   const auto apply = [&](meta::OperationGuard guard) {
     return executor_.apply_change(message.change(), std::move(guard));
   };
@@ -112,11 +121,10 @@ Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
                   ? journal_.prepare_change(std::move(record))
                   : journal_.apply_once(std::move(record), apply,
                                         meta::Revision{message.prepared_revision()});
-  VARVE_CO_ASSIGN_OR_RETURN(const admin::ChangeResponse response, co_await std::move(step));
-  co_return BufferChain{serialize_message(response)};
+  co_return co_await std::move(step);
 }
 
-Task<Result<admin::QueryResponse>> ControlPlane::handle_query(admin::Query query) {
+Task<Result<admin::QueryResponse>> ControlPlane::run_query(admin::Query query) {
   switch (query.query_case()) {
     case admin::Query::kListDisks:
       co_return co_await inspector_.list_disk_page(query.list_disks());
@@ -130,6 +138,10 @@ Task<Result<admin::QueryResponse>> ControlPlane::handle_query(admin::Query query
       co_return co_await history_reader_.read_diff_page(query.read_diff());
     case admin::Query::kReadTimeline:
       co_return co_await history_reader_.read_timeline_buckets(query.read_timeline());
+    case admin::Query::kListProjects:
+    case admin::Query::kDescribeProject:
+    case admin::Query::kListTokens:
+      co_return co_await run_project_query(context_.meta, std::move(query));
     case admin::Query::kListGroups:
       co_return co_await describe_groups(context_.meta, query.list_groups());
     case admin::Query::kReadGroupTimeline:

@@ -38,6 +38,11 @@ class ControlPlane {
 
   bool is_controller() const { return controller_.is_active(); }
 
+  // The caller has authorized the request. peer_name is for the audit log.
+  Task<Result<admin::QueryResponse>> run_query(admin::Query query);
+  Task<Result<admin::ChangeResponse>> apply_change(admin::ChangeRequest message,
+                                                   std::string peer_name);
+
  private:
   // A hint; it may be empty.
   std::string find_controller_address() const;
@@ -45,7 +50,6 @@ class ControlPlane {
   Status check_credential(const rpc::PeerIdentity& peer) const;
   Task<Result<BufferChain>> handle_query_request(rpc::RpcRequest request);
   Task<Result<BufferChain>> handle_change(rpc::RpcRequest request);
-  Task<Result<admin::QueryResponse>> handle_query(admin::Query query);
   Task<Status> handle_unpaged_query(const admin::Query& query, admin::QueryResponse& response);
   Task<Status> scrub_cluster(uint64_t nonce, admin::ScrubSummary& summary);
 

@@ -9,6 +9,7 @@
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
 #include "disk/catalog/head_pins.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/snapshots.h"
 #include "gc/gc_scheduler.h"
 #include "runtime/combinators.h"
@@ -154,6 +155,7 @@ Task<Status> Controller::remove_obsolete_records() {
       co_await disk::remove_old_operations(context_.meta, context_.get_cluster_time().wall_time));
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk::remove_expired_snapshots(context_.meta, context_.get_cluster_time()));
+  VARVE_CO_RETURN_IF_ERROR(co_await disk::remove_ended_reservations(context_.meta, ""));
   co_return co_await remove_obsolete_grants(context_.meta);
 }
 

@@ -1,9 +1,11 @@
 #include "control/disk_inspector.h"
 
+#include "base/parse.h"
 #include "control/activity_collector.h"
 #include "control/admin_conversions.h"
 #include "control/node_lifecycle.h"
 #include "disk/catalog/catalog_index.h"
+#include "disk/catalog/projects.h"
 #include "history/history_queries.h"
 #include "history/history_statistics.h"
 
@@ -13,26 +15,17 @@ namespace {
 constexpr Duration address_ping_timeout = 250ms;
 constexpr size_t max_address_count = 8;
 
-auto get_sort_key(const admin::Disk& disk) {
-  return std::pair<std::string_view, uint64_t>(disk.name(), disk.id());
+NodeId find_owner_id(const disk::DiskRecord& record, const disk::StreamRecords& streams) {
+  const auto stream = streams.find(StreamId{record.owner_stream_id()});
+  const bool is_owned = stream != streams.end() && !stream->second.value.is_fenced();
+  return NodeId{is_owned ? stream->second.value.node_id() : 0};
 }
 
-std::vector<admin::Disk> convert_disks(const disk::CatalogSnapshot& catalog) {
-  std::vector<admin::Disk> disks;
-  for (const disk::VersionedDisk& disk : catalog.disks) {
-    if (disk.value.is_temporary()) continue;
-    const auto stream = catalog.streams.find(StreamId{disk.value.owner_stream_id()});
-    const bool is_owned = stream != catalog.streams.end() && !stream->second.value.is_fenced();
-    disks.push_back(
-        convert_disk(disk.value, NodeId{is_owned ? stream->second.value.node_id() : 0}));
-  }
-  return disks;
-}
-
-Task<Result<disk::CatalogSnapshot>> read_candidates(meta::MetaStore& meta,
-                                                    const admin::ListDisks& filter) {
-  if (filter.are_deleted()) return disk::read_deleted_catalog(meta);
-  return filter.are_images() ? disk::read_image_catalog(meta) : disk::read_committed_catalog(meta);
+disk::DiskKind get_kind(const admin::ListDisks& request) {
+  if (request.are_published()) return disk::DiskKind::published_image;
+  if (request.are_deleted())
+    return request.are_images() ? disk::DiskKind::deleted_image : disk::DiskKind::deleted_disk;
+  return request.are_images() ? disk::DiskKind::image : disk::DiskKind::disk;
 }
 
 Task<Result<history::DiskUsage>> measure_usage(history::HistoryContext& history, Hash head_hash) {
@@ -61,30 +54,38 @@ Task<Result<history::DiskUsage>> measure_current_usage(DiskAdminProxy disks,
 
 Task<Result<std::vector<admin::Disk>>> read_all_disks(meta::MetaStore& meta) {
   VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog, co_await disk::read_catalog(meta));
-  co_return convert_disks(catalog);
+  std::vector<admin::Disk> disks;
+  for (const auto& [record, revision] : catalog.disks) {
+    if (!record.is_temporary())
+      disks.push_back(convert_disk(record, find_owner_id(record, catalog.streams)));
+  }
+  co_return disks;
 }
 
-Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisks filter) {
-  VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog,
-                            co_await read_candidates(context_.meta, filter));
-  std::vector<admin::Disk> disks = convert_disks(catalog);
-  const std::pair<std::string_view, uint64_t> previous_key(filter.after_name(), filter.after_id());
-  std::erase_if(disks, [&](const admin::Disk& disk) {
-    return disk.is_image() != filter.are_images() ||
-           disk.has_deleted_at_ns() != filter.are_deleted() || get_sort_key(disk) <= previous_key;
-  });
-  std::ranges::sort(disks, {}, get_sort_key);
+Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisks request) {
+  disk::DiskFilter filter{.kind = get_kind(request),
+                          .after_name = request.after_name(),
+                          .after_id = request.after_id(),
+                          .max_count = page_disk_count_};
+  if (request.page_size() != 0)
+    filter.max_count = std::min<size_t>(filter.max_count, request.page_size());
+  if (!request.project_name().empty()) filter.project_name = request.project_name();
+  VARVE_CO_RETURN_IF_ERROR(validate_name(filter.project_name));
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskPage page,
+                            co_await disk::list_disk_page(context_.meta, filter));
+  if (page.records.empty())
+    VARVE_CO_RETURN_IF_ERROR(co_await disk::read_project(context_.meta, filter.project_name));
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::StreamRecords streams,
+                            co_await disk::read_owner_streams(context_.meta, page.records));
   admin::QueryResponse response;
-  response.set_has_more_disks(disks.size() > page_disk_count_);
-  disks.resize(std::min(disks.size(), page_disk_count_));
-  if (filter.includes_activity()) {
-    absl::flat_hash_map<uint64_t, const disk::DiskRecord*> records;
-    for (const disk::VersionedDisk& disk : catalog.disks) records[disk.value.id()] = &disk.value;
-    ActivityCollector collector(context_, history_);
-    for (admin::Disk& disk : disks) collector.add_disk(disk, *records[disk.id()]);
-    co_await collector.collect_activities();
+  response.set_has_more_disks(page.has_more);
+  ActivityCollector collector(context_, history_);
+  for (const disk::DiskRecord& record : page.records) {
+    admin::Disk& disk = *response.add_disks() =
+        convert_disk(record, find_owner_id(record, streams));
+    if (request.includes_activity()) collector.add_disk(disk, record);
   }
-  for (admin::Disk& disk : disks) *response.add_disks() = std::move(disk);
+  if (request.includes_activity()) co_await collector.collect_activities();
   co_return response;
 }
 

@@ -14,8 +14,8 @@ class DiskInspector {
                 size_t page_disk_count)
       : context_(context), disks_(disks), history_(history), page_disk_count_(page_disk_count) {}
 
-  // Sorted by name and id. Temporary disks are not listed.
-  Task<Result<admin::QueryResponse>> list_disk_page(admin::ListDisks filter);
+  // Temporary disks are not listed.
+  Task<Result<admin::QueryResponse>> list_disk_page(admin::ListDisks request);
   // Measuring the usage reads the addresses of much of the disk's map.
   Task<Result<admin::DiskDetails>> describe_disk(std::string name, bool measures_usage = false);
   Task<Result<admin::QueryResponse>> list_lost_streams();

@@ -12,7 +12,7 @@ namespace varve::control {
 Task<Status> apply_group_change(meta::NodeContext context, admin::ChangeGroup change,
                                 meta::OperationGuard guard);
 
-// Returns the group name, or all groups if that is empty.
+// Returns the group name, or all groups of its project if its local name is empty.
 Task<Result<admin::QueryResponse>> describe_groups(meta::MetaStore& meta, std::string name);
 
 // Returns buckets that each sum the entries of all members, and so have no first_sequence. The

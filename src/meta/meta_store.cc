@@ -20,6 +20,14 @@ Task<Result<ListResult>> MetaStore::get_current_snapshot(std::vector<std::string
   co_return ListResult{std::move(result.current_values), result.revision};
 }
 
+Task<Result<ListResult>> MetaStore::list_page(std::string prefix, std::string after_key,
+                                              size_t max_count, Revision revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(ListResult page, co_await list(std::move(prefix), revision));
+  std::erase_if(page.entries, [&](const KeyValue& entry) { return entry.key <= after_key; });
+  page.entries.resize(std::min(page.entries.size(), max_count));
+  co_return page;
+}
+
 Task<Result<ChangeList>> MetaStore::list_changes(std::string prefix, Revision known_revision) {
   VARVE_CO_ASSIGN_OR_RETURN(ListResult changes, co_await list(std::move(prefix)));
   const size_t key_count = changes.entries.size();

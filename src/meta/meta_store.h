@@ -95,6 +95,9 @@ class MetaStore {
   // Reads all keys with prefix from one snapshot: at revision if that is not zero, in which case
   // the result is exact or an error.
   virtual Task<Result<ListResult>> list(std::string prefix, Revision revision = {}) = 0;
+  // Like list at a revision, for the first max_count keys that are above after_key.
+  virtual Task<Result<ListResult>> list_page(std::string prefix, std::string after_key,
+                                             size_t max_count, Revision revision);
   // Like list, but it may omit the keys that were last modified at or before known_revision.
   virtual Task<Result<ChangeList>> list_changes(std::string prefix, Revision known_revision);
   // Sends transaction once; protocol code uses transaction_runner.h instead. An error other than

@@ -36,7 +36,7 @@ def test_every_command_has_an_example_and_takes_json():
     ("disk create a --size 1G --from b", "--from"),
     ("disk create a --size 1Q", "invalid size '1Q'"),
     ("disk create a --size=-1", "invalid size '-1'"),
-    ("disk create a/b --size 1G", "invalid name 'a/b'"),
+    ("disk create a/b/c --size 1G", "invalid name 'a/b/c'"),
     ("disk create a --size 1G --retention 72", "invalid duration '72'"),
     ("disk create a --size 1G --retention 0s", "longer than 0"),
     ("disk set a --retention 1M", "'M' is ambiguous"),

@@ -147,7 +147,7 @@ void add_attachment_commands(CommandLine& command_line, CLI::App& disk_group) {
       {"unblock", "Admit new clients again, once those that lost a revoked connection have ended",
        "varve disk unblock web-1"},
       run_unblock);
-  add_name_option(unblock.app, "name", unblock.arguments.name, "The disk or image");
+  add_scoped_name_option(unblock.app, "name", unblock.arguments.name, "The disk or image");
   unblock.app
       .add_option("--origin", unblock.arguments.origin,
                   "Only this origin, as the refusal names it (default: all)")

@@ -80,8 +80,12 @@ admin::Change make_change(const std::string& client_name, std::span<const std::s
 // Prints one line per disk, so the output of a failed command shows how far it got.
 Task<Status> change_grants(Session& session, const GrantArguments& arguments, bool is_revocation) {
   const std::string& client_name = arguments.client_name;
+  std::vector<std::string> all_names;
+  all_names.reserve(arguments.disk_names.size());
+  for (const std::string& name : arguments.disk_names)
+    all_names.push_back(make_scoped_name(session.project_name, name));
   for (const auto disk_names :
-       split_into_slices(std::span(arguments.disk_names), control::max_disks_per_change)) {
+       split_into_slices(std::span(all_names), control::max_disks_per_change)) {
     const admin::Change change = make_change(client_name, disk_names, is_revocation);
     VARVE_CO_RETURN_IF_ERROR((co_await session.admin.apply_change(change)).status());
     for (const std::string& disk_name : disk_names) {
@@ -180,7 +184,9 @@ void add_client_commands(CommandLine& command_line) {
     command.app.add_option("disk", command.arguments.disk_names, "The disks or images")
         ->type_name("NAME")
         ->required()
-        ->check([](const std::string& name) { return std::string(validate_name(name).message()); });
+        ->check([](const std::string& name) {
+          return std::string(parse_scoped_name(default_project_name, name).status().message());
+        });
     return command;
   };
   auto grant = add_grant_command({"grant", "Let a client open disks and their past states",

@@ -38,7 +38,7 @@ void add_create_command(CommandLine& command_line, CLI::App& group) {
       {"create", "Create an empty disk, or clone an image or disk without copying data",
        "varve disk create web-1 --from debian-12"},
       run_create);
-  add_name_option(app, "name", arguments.name, "The new disk");
+  add_scoped_name_option(app, "name", arguments.name, "The new disk");
   CLI::App& source = *app.add_option_group("Source")->require_option(1);
   add_parsed_option(source, "--size", "SIZE", arguments.size_bytes, parse_size,
                     "The size of an empty disk, such as 10G");

@@ -185,7 +185,7 @@ void add_reconnect_command(CommandLine& command_line, CLI::App& disk_group) {
       {"reconnect", "Make this hypervisor's clients of a disk reconnect, to see its new size",
        "varve disk reconnect web-1"},
       reconnect_disk);
-  add_name_option(app, "NAME", arguments.disk_name, "The disk");
+  add_scoped_name_option(app, "NAME", arguments.disk_name, "The disk");
   app.add_option("--gateway", arguments.gateway_address, "Where the gateway listens")
       ->type_name("HOST:PORT|SOCKET_PATH")
       ->capture_default_str();

@@ -52,7 +52,8 @@ Task<Status> run_change(Session& session, const ChangeArguments& arguments) {
   admin::ChangeGroup& request = *change.mutable_change_group();
   request.set_action(arguments.action);
   request.set_name(arguments.name);
-  request.mutable_disk_names()->Add(arguments.disk_names.begin(), arguments.disk_names.end());
+  for (const std::string& name : arguments.disk_names)
+    request.add_disk_names(make_scoped_name(get_project_name(arguments.name), name));
   VARVE_CO_RETURN_IF_ERROR(co_await session.admin.apply_change(std::move(change)));
   if (arguments.action == admin::ChangeGroup::DELETE) {
     print_result(
@@ -69,7 +70,10 @@ Task<Status> run_change(Session& session, const ChangeArguments& arguments) {
 }
 
 Task<Status> run_list(Session& session, const std::string& name) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await read_groups(session, name));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto response,
+      co_await read_groups(session,
+                           name.empty() ? make_scoped_name(session.project_name, "") : name));
   Json values = Json::array();
   std::vector<TableRow> rows{{"NAME", "DISKS"}};
   for (const admin::Group& group : response.groups()) {
@@ -85,7 +89,7 @@ Command<ChangeArguments> add_change_command(CommandLine& command_line, CLI::App&
                                             const CommandHelp& help) {
   auto command = command_line.add_command(parent, help, run_change);
   command.arguments.action = action;
-  add_name_option(command.app, "name", command.arguments.name, "The group");
+  add_scoped_name_option(command.app, "name", command.arguments.name, "The group");
   if (action != admin::ChangeGroup::DELETE)
     command.app.add_option("disks", command.arguments.disk_names, "The disks")->required();
   return command;
@@ -109,7 +113,7 @@ CLI::App& add_group_commands(CommandLine& command_line) {
       {"delete", "Delete a group, but none of its disks", "varve group delete vm-17"});
   auto list = command_line.add_command(
       parent, {"list", "List the groups and their disks", "varve group list"}, run_list);
-  add_name_option(list.app, "name", list.arguments, "Only this group")->required(false);
+  add_scoped_name_option(list.app, "name", list.arguments, "Only this group")->required(false);
   add_group_timeline_command(command_line, parent);
   return parent;
 }

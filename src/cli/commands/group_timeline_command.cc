@@ -175,7 +175,7 @@ void add_group_timeline_command(CommandLine& command_line, CLI::App& parent) {
       {"timeline", "Chart the writes of all disks of a group, to choose a restore time",
        "varve group timeline vm-17 --from-time '2h ago'"},
       run_timeline);
-  add_name_option(app, "name", *arguments.range.mutable_name(), "The group");
+  add_scoped_name_option(app, "name", *arguments.range.mutable_name(), "The group");
   add_parsed_option(app, "--from-time", "TIME", *arguments.range.mutable_first(), parse_time_point,
                     "The start of the chart, as RFC 3339 or like '10m ago'");
   add_parsed_option(app, "--to-time", "TIME", *arguments.range.mutable_last(), parse_time_point,

@@ -268,7 +268,7 @@ void add_restore_command(CommandLine& command_line, CLI::App& group) {
   add_point_options(point, "", *arguments.version.mutable_point(), "The state to restore");
   add_snapshot_option(point, *arguments.version.mutable_point(), "The state to restore");
   CLI::App& target = *app.add_option_group("Target")->require_option(1);
-  add_name_option(target, "--as", arguments.new_name, "Create a new disk with that state");
+  add_scoped_name_option(target, "--as", arguments.new_name, "Create a new disk with that state");
   CLI::Option* in_place_flag =
       target.add_flag("--in-place")
           ->description("Append the restore to the disk's history; it can be undone")

@@ -42,7 +42,9 @@ Task<Status> run_import(Session& session, const ImportArguments& arguments) {
           open_image_source(session.runtime, arguments.input_path, arguments.options)));
 
   admin::NewDisk staging_disk;
-  staging_disk.set_name(fmt::format("import-{:016x}", session.runtime.get_random()));
+  staging_disk.set_name(
+      make_scoped_name(get_project_name(arguments.name),
+                       fmt::format("import-{:016x}", session.runtime.get_random())));
   staging_disk.set_is_temporary(true);
   staging_disk.set_size_bytes(source->get_size());
   VARVE_CO_RETURN_IF_ERROR(co_await create_disk(session, staging_disk));
@@ -79,7 +81,7 @@ void add_image_commands(CommandLine& command_line) {
        import_example},
       run_import);
   app.add_option("file", arguments.input_path, "The file or block device")->required();
-  add_name_option(app, "name", arguments.name, "The new image");
+  add_scoped_name_option(app, "name", arguments.name, "The new image");
   add_parsed_option(app, "--format", "FORMAT", arguments.options.format, parse_disk_format,
                     "raw, qcow2, vmdk, ... (default: that on which name and contents agree)");
   app.add_flag("--follow-references", arguments.options.follows_references,
@@ -95,7 +97,7 @@ void add_image_commands(CommandLine& command_line) {
        "varve image create before-upgrade --from 'web-1@1h ago'"},
       run_create);
   create.arguments.set_is_image(true);
-  add_name_option(create.app, "name", *create.arguments.mutable_name(), "The new image");
+  add_scoped_name_option(create.app, "name", *create.arguments.mutable_name(), "The new image");
   add_version_option(create.app, "--from", *create.arguments.mutable_version(), "The disk")
       ->required();
 

@@ -3,6 +3,7 @@
 #include <string>
 #include <vector>
 
+#include "base/project_name.h"
 #include "base/result.h"
 #include "control/admin.pb.h"
 
@@ -21,8 +22,8 @@ struct Restore {
 
 // Ignores empty lines, comments from '#' on, whitespace around each part, and a byte order mark.
 // source_name is for messages.
-Result<std::vector<Restore>> parse_restore_list(const std::string& text,
-                                                const std::string& source_name,
-                                                bool allows_in_place);
+Result<std::vector<Restore>> parse_restore_list(
+    const std::string& text, const std::string& source_name, bool allows_in_place,
+    std::string_view project_name = default_project_name);
 
 }  // namespace varve::cli

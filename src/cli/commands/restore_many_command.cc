@@ -42,8 +42,9 @@ Task<Status> run_restore_many(Session& session, const RestoreManyArguments& argu
   const std::string& path = arguments.list_path;
   VARVE_CO_ASSIGN_OR_RETURN(const std::string text,
                             node::read_text_file(path == "-" ? "/dev/stdin" : path));
-  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Restore> restores,
-                            parse_restore_list(text, path, arguments.allows_in_place));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<Restore> restores,
+      parse_restore_list(text, path, arguments.allows_in_place, session.project_name));
   disk::OperationRequest request;
   request.set_is_forced(arguments.is_forced);
   for (const Restore& restore : restores) {

@@ -127,13 +127,13 @@ void add_group_restore_command(CommandLine& command_line, CLI::App& group) {
       {"restore", "Return all disks of a group to one past state, in place or as a new group",
        "varve group restore vm-17 --snapshot nightly --as vm-18"},
       run_group_restore);
-  add_name_option(app, "name", *arguments.source.mutable_name(), "The group");
+  add_scoped_name_option(app, "name", *arguments.source.mutable_name(), "The group");
   CLI::App& point = *app.add_option_group("Point")->require_option(1);
   add_time_option(point, "--time", *arguments.source.mutable_point(), "The state to restore");
   add_snapshot_option(point, *arguments.source.mutable_point(), "The state to restore");
   CLI::App& target = *app.add_option_group("Target")->require_option(1);
-  add_name_option(target, "--as", arguments.new_name,
-                  "Create a group of new disks, whose names begin with NAME");
+  add_scoped_name_option(target, "--as", arguments.new_name,
+                         "Create a group of new disks, whose names begin with NAME");
   CLI::Option* in_place_flag =
       target.add_flag("--in-place")
           ->description("Append the restore to each disk's history; it can be undone")
@@ -170,7 +170,7 @@ void add_snapshot_commands(CommandLine& command_line) {
                                 "varve snapshot delete web-1 before-upgrade"},
                                run_delete);
   add_disk_option(deletion.app, "disk", *deletion.arguments.source.mutable_name(), "The disk");
-  add_disk_option(deletion.app, "name", deletion.arguments.name, "The snapshot");
+  add_snapshot_name_option(deletion.app, "name", deletion.arguments.name, "The snapshot");
 }
 
 void add_group_history_commands(CommandLine& command_line, CLI::App& group) {
@@ -179,7 +179,7 @@ void add_group_history_commands(CommandLine& command_line, CLI::App& group) {
       {"snapshot", "Create a snapshot of every disk of a group, all at one instant",
        "varve group snapshot vm-17 nightly"},
       run_group_snapshot);
-  add_name_option(app, "name", *arguments.source.mutable_name(), "The group");
+  add_scoped_name_option(app, "name", *arguments.source.mutable_name(), "The group");
   add_name_option(app, "snapshot", arguments.name, "The name of the new snapshots");
   add_group_restore_command(command_line, group);
 }

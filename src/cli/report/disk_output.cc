@@ -56,6 +56,7 @@ Json convert_to_json(const Session& session, const admin::DiskDetails& details) 
 }  // namespace
 
 Task<Status> print_disk_list(Session& session, admin::ListDisks filter, DiskSortKey sort_key) {
+  filter.set_project_name(session.project_name);
   VARVE_CO_ASSIGN_OR_RETURN(auto disks, co_await session.admin.list_disks(filter));
   if (sort_key != nullptr) {
     std::ranges::sort(disks, {}, [&](const admin::Disk& disk) {

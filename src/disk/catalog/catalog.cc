@@ -1,12 +1,15 @@
 #include "disk/catalog/catalog.h"
 
 #include "base/parse.h"
+#include "base/project_name.h"
+#include "base/slices.h"
 #include "disk/catalog/disk_point.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/stream_table.h"
 #include "log/stream_recovery.h"
 #include "meta/transaction_runner.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 
@@ -37,11 +40,13 @@ Task<Result<VersionedDisk>> resolve_disk_name(meta::MetaStore& meta, std::string
 }
 
 std::string get_deleted_name_prefix(std::string_view name) {
-  return fmt::format("{}{}/", deleted_name_key_prefix, name);
+  return format_scoped_key(deleted_name_key_prefix, name) + "/";
 }
 
 std::string get_image_key(const DiskRecord& record) {
-  return fmt::format("{}{:016x}", image_key_prefix, record.id());
+  if (get_project_name(record.name()) == default_project_name)
+    return fmt::format("{}{:016x}", image_key_prefix, record.id());
+  return fmt::format("{}/{:016x}", format_scoped_key(image_key_prefix, record.name()), record.id());
 }
 
 }  // namespace
@@ -53,11 +58,35 @@ Task<Result<meta::Revision>> read_current_revision(meta::MetaStore& meta) {
 }
 
 std::string get_disk_key(DiskId id) { return fmt::format("{}{:016x}", disk_key_prefix, id); }
-std::string get_name_key(std::string_view name) {
-  return fmt::format("{}{}", name_key_prefix, name);
-}
+std::string get_name_key(std::string_view name) { return format_scoped_key(name_key_prefix, name); }
 std::string get_deleted_name_key(const DiskRecord& record) {
   return fmt::format("{}{:016x}", get_deleted_name_prefix(record.name()), record.id());
+}
+std::string get_published_image_key(const DiskRecord& record) {
+  return fmt::format("{}{}/{:016x}", published_image_key_prefix, record.name(), record.id());
+}
+
+Task<Result<std::vector<meta::KeyValue>>> read_current_values(meta::MetaStore& meta,
+                                                              std::vector<std::string> keys) {
+  constexpr size_t max_key_count_per_read = 120;
+  constexpr size_t max_concurrent_read_count = 8;
+  std::vector<meta::KeyValue> values(keys.size());
+  const auto slices = split_into_slices(std::span(keys), max_key_count_per_read);
+  const auto read_slice = [&](size_t index) -> Task<Status> {
+    std::vector<std::string> slice(slices[index].begin(), slices[index].end());
+    VARVE_CO_ASSIGN_OR_RETURN(auto slice_values, co_await meta.get_current(std::move(slice)));
+    std::ranges::move(slice_values, values.begin() + (slices[index].data() - keys.data()));
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(slices.size(), max_concurrent_read_count, read_slice));
+  co_return values;
+}
+
+void change_size(DiskRecord& record, uint64_t size_bytes) {
+  if (size_bytes < record.size_bytes())
+    record.set_former_size_bytes(std::max(record.former_size_bytes(), record.size_bytes()));
+  record.set_size_bytes(size_bytes);
 }
 
 bool references_stream(const DiskRecord& record, StreamId stream_id) {
@@ -158,6 +187,8 @@ void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& dis
   transaction.mutations.push_back({name_key, std::nullopt});
   if (disk.value.is_image())
     transaction.mutations.push_back({get_image_key(disk.value), std::nullopt});
+  if (disk.value.settings().is_published())
+    transaction.mutations.push_back({get_published_image_key(disk.value), std::nullopt});
   // Only the revision of this key matters, so removals need not conflict on it.
   transaction.mutations.push_back({last_removal_key, key});
 }

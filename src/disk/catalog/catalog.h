@@ -7,13 +7,14 @@
 #include "meta/transactions.h"
 #include "store/object_store.h"
 
-// The etcd keys of disks, and the reads of them.
+// The etcd keys of disks, and the reads of them. Names are scoped: see base/project_name.h.
 namespace varve::disk {
 
 inline constexpr const char* disk_key_prefix = "disks/";
 inline constexpr const char* name_key_prefix = "names/";
 inline constexpr const char* deleted_name_key_prefix = "deleted_names/";
 inline constexpr const char* image_key_prefix = "images/";
+inline constexpr const char* published_image_key_prefix = "published_images/";
 inline constexpr const char* pin_key_prefix = "pins/";
 
 // Every removal of a disk record writes this key, and every creation compares it. A removed key has
@@ -24,6 +25,8 @@ std::string get_disk_key(DiskId id);
 std::string get_name_key(std::string_view name);
 // This key exists exactly while record is deleted and not yet removed; record's revision guards it.
 std::string get_deleted_name_key(const DiskRecord& record);
+// This key exists exactly while record exists and is published.
+std::string get_published_image_key(const DiskRecord& record);
 
 using VersionedDisk = meta::Versioned<DiskRecord>;
 using StreamRecords = std::map<StreamId, meta::Versioned<log::StreamRecord>>;
@@ -46,6 +49,10 @@ Task<Result<meta::Versioned<Message>>> read_record(meta::MetaStore& meta, std::s
 // Returns a revision that includes every transaction that has completed.
 Task<Result<meta::Revision>> read_current_revision(meta::MetaStore& meta);
 
+// Reads any number of keys. No value is stale, but they are not from one revision.
+Task<Result<std::vector<meta::KeyValue>>> read_current_values(meta::MetaStore& meta,
+                                                              std::vector<std::string> keys);
+
 // Returns the disk or image that has name at some moment during the call. Its record may be stale.
 Task<Result<VersionedDisk>> find_live_disk(meta::MetaStore& meta, std::string name);
 // Costs etcd no write if it finds a disk, but that may be a deleted one that had name. An image and
@@ -56,6 +63,9 @@ Task<Result<DiskRecord>> find_writable_disk(meta::MetaStore& meta, std::string n
 // Returns the most recently deleted disk that had name.
 Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name);
 Task<Result<VersionedDisk>> find_live_or_deleted_disk(meta::MetaStore& meta, std::string name);
+
+// For a restore in place, which can shrink the disk.
+void change_size(DiskRecord& record, uint64_t size_bytes);
 
 Status make_name_conflict(std::string_view name);
 

@@ -3,13 +3,14 @@
 #include <charconv>
 
 #include "base/parse.h"
+#include "base/project_name.h"
 
 namespace varve::disk {
 
 Result<DiskName> parse_disk_name(std::string_view text) {
   const size_t separator_index = text.find(':');
   DiskName disk{.name = std::string(text.substr(0, separator_index))};
-  VARVE_RETURN_IF_ERROR(validate_name(disk.name));
+  VARVE_RETURN_IF_ERROR(validate_scoped_name(disk.name));
   if (separator_index == std::string_view::npos) return disk;
 
   const std::string_view digits = text.substr(separator_index + 1);

@@ -1,6 +1,7 @@
 #include "disk/catalog/groups.h"
 
 #include "base/parse.h"
+#include "base/project_name.h"
 #include "disk/catalog/disk_point.h"
 #include "meta/transaction_runner.h"
 
@@ -48,7 +49,7 @@ Result<std::vector<VersionedDisk>> parse_disks(std::span<const meta::KeyValue> e
 }
 
 Task<Result<VersionedGroup>> read_group_record(meta::MetaStore& meta, std::string name) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(name));
+  VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(name));
   VARVE_CO_ASSIGN_OR_RETURN(
       VersionedGroup group,
       co_await read_record<GroupRecord>(meta, get_group_key(name), ReadMode::current));
@@ -63,11 +64,16 @@ Task<Result<std::vector<VersionedDisk>>> read_disks(meta::MetaStore& meta, Group
 
 Task<Result<std::vector<DiskRecord>>> find_disks(meta::MetaStore& meta, std::string group_name,
                                                  std::vector<std::string> disk_names) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(group_name));
+  VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(group_name));
   VARVE_CO_RETURN_IF_ERROR(check_group_size(group_name, disk_names.size()));
   std::vector<DiskRecord> disks;
   for (const std::string& disk_name : disk_names) {
     VARVE_CO_ASSIGN_OR_RETURN(DiskRecord disk, co_await find_writable_disk(meta, disk_name));
+    if (get_project_name(disk.name()) != get_project_name(group_name)) {
+      co_return make_error(StatusCode::kInvalidArgument,
+                           "disk '{}' and group '{}' belong to different projects", disk.name(),
+                           group_name);
+    }
     if (std::ranges::count(disks, disk.id(), &DiskRecord::id) != 0)
       co_return make_error(StatusCode::kInvalidArgument, "disk '{}' is given twice", disk.name());
     disks.push_back(std::move(disk));
@@ -107,7 +113,7 @@ using GroupChange = std::function<Task<Status>(meta::Attempt&, VersionedGroup)>;
 
 Task<Status> change_group(meta::MetaStore& meta, std::string name, meta::OperationGuard guard,
                           GroupChange change) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(name));
+  VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(name));
   const auto body = [&](meta::Attempt& attempt) -> Task<Status> {
     VARVE_CO_ASSIGN_OR_RETURN(VersionedGroup group,
                               co_await attempt.read_message<GroupRecord>(get_group_key(name)));
@@ -120,7 +126,7 @@ Task<Status> change_group(meta::MetaStore& meta, std::string name, meta::Operati
 }  // namespace
 
 std::string get_group_key(std::string_view name) {
-  return fmt::format("{}{}", group_key_prefix, name);
+  return format_scoped_key(group_key_prefix, name);
 }
 
 Task<Result<Group>> read_group(meta::MetaStore& meta, std::string name) {
@@ -142,28 +148,27 @@ Task<Result<Group>> read_group(meta::MetaStore& meta, std::string name) {
 
 Task<Result<std::vector<GroupListing>>> list_groups(meta::MetaStore& meta, std::string name) {
   std::vector<GroupListing> groups;
-  if (!name.empty()) {
+  if (!get_local_name(name).empty()) {
     VARVE_CO_ASSIGN_OR_RETURN(const VersionedGroup group, co_await read_group_record(meta, name));
     VARVE_CO_ASSIGN_OR_RETURN(auto disks, co_await read_disks(meta, group.value));
     groups.push_back({name, group.value, std::move(disks)});
     co_return groups;
   }
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
-                            co_await meta.list(std::string(group_key_prefix), revision));
-  if (listing.entries.empty()) co_return groups;
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult disks,
-                            co_await meta.list(disk_key_prefix, revision));
+  const std::string prefix = get_group_key(name);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing, co_await meta.list(prefix, revision));
+  std::vector<std::string> disk_keys;
   for (const meta::KeyValue& entry : listing.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(VersionedGroup group, meta::parse_versioned<GroupRecord>(entry));
-    std::vector<meta::KeyValue> disk_entries;
-    for (const std::string& key : list_disk_keys(group.value)) {
-      const auto found = std::ranges::equal_range(disks.entries, key, {}, &meta::KeyValue::key);
-      disk_entries.push_back(found.empty() ? meta::KeyValue() : found.front());
-    }
-    VARVE_CO_ASSIGN_OR_RETURN(auto members, parse_disks(disk_entries));
-    groups.push_back(
-        {entry.key.substr(group_key_prefix.size()), std::move(group.value), std::move(members)});
+    std::ranges::move(list_disk_keys(group.value), std::back_inserter(disk_keys));
+    groups.push_back({name + entry.key.substr(prefix.size()), std::move(group.value), {}});
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto disks,
+                            co_await read_current_values(meta, std::move(disk_keys)));
+  for (size_t first_index = 0; GroupListing & group : groups) {
+    VARVE_CO_ASSIGN_OR_RETURN(group.disks, parse_disks(std::span(disks).subspan(
+                                               first_index, group.record.members_size())));
+    first_index += group.disks.size();
   }
   co_return groups;
 }

@@ -29,7 +29,7 @@ struct GroupListing {
   std::vector<VersionedDisk> disks;  // One per member. That of a purged member does not exist.
 };
 
-// Returns the group name, or all groups by name if that is empty.
+// Returns the group name, or all groups of its project by name if its local name is empty.
 Task<Result<std::vector<GroupListing>>> list_groups(meta::MetaStore& meta, std::string name);
 
 // transaction then fails if the name is taken, or if one of members is in a group.

@@ -23,7 +23,7 @@ void revoke_attachments(DiskRecord& record) {
 
 void apply_intent(DiskRecord& record, const Intent& intent) {
   record.set_head(intent.disk().head());
-  record.set_size_bytes(intent.disk().size_bytes());
+  change_size(record, intent.disk().size_bytes());
   record.set_epoch(record.epoch() + 1);
   record.clear_fenced_streams();
   record.mutable_floor_leads()->MergeFrom(intent.disk().floor_leads());
@@ -57,22 +57,6 @@ Task<Result<bool>> is_committed_at(meta::MetaStore& meta, std::string operation_
   VARVE_CO_ASSIGN_OR_RETURN(const auto operation,
                             meta::parse_versioned<OperationRecord>(listing.entries.front()));
   co_return operation.value.state() == OperationRecord::COMMITTED;
-}
-
-void apply_intents(CatalogSnapshot& catalog, std::string_view operation_id,
-                   const std::map<size_t, Intent>& intents) {
-  std::map<uint64_t, size_t> indexes_by_id;
-  for (size_t index = 0; index < catalog.disks.size(); ++index)
-    indexes_by_id[catalog.disks[index].value.id()] = index;
-  for (const auto& [member_index, intent] : intents) {
-    const auto entry = indexes_by_id.find(intent.disk().id());
-    if (entry == indexes_by_id.end()) {
-      if (intent.is_creation()) catalog.disks.push_back({intent.disk(), catalog.revision});
-    } else if (DiskRecord& record = catalog.disks[entry->second].value;
-               record.hold().operation_id() == operation_id) {
-      apply_intent(record, intent);
-    }
-  }
 }
 
 }  // namespace
@@ -148,21 +132,25 @@ Task<Result<meta::Versioned<NameRecord>>> read_settled_name(meta::MetaStore& met
   }
 }
 
-Task<Result<CatalogSnapshot>> read_committed_catalog(meta::MetaStore& meta) {
-  VARVE_CO_ASSIGN_OR_RETURN(CatalogSnapshot catalog, co_await read_catalog(meta));
-  if (!is_rule_enforced("disk.listing_includes_intents")) co_return catalog;
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult leases,
-                            co_await meta.list(operation_lease_key_prefix, catalog.revision));
-  for (const meta::KeyValue& lease : leases.entries) {
-    const std::string id = lease.key.substr(std::strlen(operation_lease_key_prefix));
+Task<Result<const Intent*>> CommittedIntents::find_intent(OperationHold hold) {
+  const std::string& id = hold.operation_id();
+  const auto [entry, is_new] = intents_by_operation_.try_emplace(id);
+  if (is_new && is_rule_enforced("disk.listing_includes_intents")) {
     VARVE_CO_ASSIGN_OR_RETURN(const bool is_committed,
-                              co_await is_committed_at(meta, id, catalog.revision));
-    if (!is_committed) continue;
-    VARVE_CO_ASSIGN_OR_RETURN(const auto intents,
-                              co_await read_intents(meta, id, catalog.revision));
-    apply_intents(catalog, id, intents);
+                              co_await is_committed_at(meta_, id, revision_));
+    if (is_committed) {
+      VARVE_CO_ASSIGN_OR_RETURN(entry->second, co_await read_intents(meta_, id, revision_));
+    }
   }
-  co_return catalog;
+  const auto intent = entry->second.find(hold.member_index());
+  co_return intent == entry->second.end() ? nullptr : &intent->second;
+}
+
+Task<Status> CommittedIntents::apply_to_record(DiskRecord& record) {
+  if (!record.has_hold()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const Intent* intent, co_await find_intent(record.hold()));
+  if (intent != nullptr) apply_intent(record, *intent);
+  co_return Status();
 }
 
 }  // namespace varve::disk

@@ -32,8 +32,22 @@ Task<Result<meta::Transaction>> resolve_reservation(meta::MetaStore& meta, std::
 Task<Result<meta::Versioned<NameRecord>>> read_settled_name(meta::MetaStore& meta, std::string name,
                                                             ReadMode mode);
 
-// Like read_catalog, but with the effects of committed operations that have not finished, so that
-// it shows all members of an operation or none. The revisions must not be used for a write.
-Task<Result<CatalogSnapshot>> read_committed_catalog(meta::MetaStore& meta);
+// The effects of the operations that had committed at one revision, and had not finished. A listing
+// that applies them shows all members of an operation or none. It waits for no decision.
+class CommittedIntents {
+ public:
+  CommittedIntents(meta::MetaStore& meta, meta::Revision revision)
+      : meta_(meta), revision_(revision) {}
+
+  // Returns null unless the operation of hold had committed.
+  Task<Result<const Intent*>> find_intent(OperationHold hold);
+  // The result must not be written.
+  Task<Status> apply_to_record(DiskRecord& record);
+
+ private:
+  meta::MetaStore& meta_;
+  const meta::Revision revision_;
+  std::map<std::string, std::map<size_t, Intent>> intents_by_operation_;
+};
 
 }  // namespace varve::disk

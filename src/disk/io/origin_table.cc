@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/disk_point.h"
@@ -15,7 +16,7 @@ namespace {
 constexpr Duration version_poll_interval = 1s;
 
 std::string get_origin_prefix(std::string_view export_name) {
-  return fmt::format("origins/{}/", exports::get_base_name(export_name));
+  return format_scoped_key("origins/", exports::get_base_name(export_name)) + "/";
 }
 
 std::string get_origin_key(const OriginRecord& record) {

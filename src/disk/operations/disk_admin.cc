@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "disk/balance/disk_mover.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
 #include "disk/fold/unfolded_marking.h"
@@ -68,7 +69,14 @@ Task<Result<SequenceNumber>> DiskAdmin::resize_disk(std::string name, uint64_t s
                             co_await find_writable_disk(context_.meta, name));
   OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
   request.mutable_resize()->set_size_bytes(size_bytes);
+  meta::KeyValue reservation;
+  if (size_bytes > get_provisioned_bytes(record)) {
+    VARVE_CO_ASSIGN_OR_RETURN(reservation,
+                              co_await reserve_disk(context_.meta, record.name(), size_bytes,
+                                                    Growth::larger_disk, guard));
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const OwnerResponse response, co_await server_.call_owner(request));
+  co_await release_reservation(context_.meta, std::move(reservation));
   co_return SequenceNumber{response.last_sequence()};
 }
 
@@ -81,6 +89,8 @@ Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change,
   if (change.retention) settings.set_retention_ns(change.retention->count());
   if (change.max_iops) settings.set_max_iops(*change.max_iops);
   if (change.max_bytes_per_second) settings.set_max_bytes_per_second(*change.max_bytes_per_second);
+  if (change.labels) *settings.mutable_label_list() = *change.labels;
+  settings.set_refuses_shorter_retention(change.refuses_shorter_retention);
   co_return (co_await server_.call_owner(request)).status();
 }
 

@@ -37,6 +37,8 @@ struct SettingsChange {
   std::optional<Duration> retention;
   std::optional<uint64_t> max_iops;
   std::optional<uint64_t> max_bytes_per_second;
+  std::optional<LabelList> labels = {};
+  bool refuses_shorter_retention = false;
 };
 
 // Administrative operations on any disk of the cluster, from any node. Each reaches the owner if it

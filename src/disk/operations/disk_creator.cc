@@ -1,8 +1,10 @@
 #include "disk/operations/disk_creator.h"
 
 #include "base/parse.h"
+#include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/retry.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
@@ -24,9 +26,18 @@ Status check_disk_size(uint64_t size_bytes) {
                     format_size(max_disk_size), size_bytes);
 }
 
+// What the attempts of one creation share.
+struct DiskCreator::Creation {
+  NewDisk& disk;
+  const meta::OperationGuard& guard;
+  DiskRecord record = {};
+  meta::KeyValue reservation = {};
+};
+
 Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationGuard guard) {
-  VARVE_CO_RETURN_IF_ERROR(validate_name(disk.name));
-  DiskRecord record;
+  VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(disk.name));
+  Creation creation{disk, guard};
+  DiskRecord& record = creation.record;
   record.set_id(disk.id != DiskId{} ? get_value(disk.id)
                                     : std::max<uint64_t>(context_.runtime.get_random(), 1));
   record.set_name(disk.name);
@@ -34,17 +45,35 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationG
   record.set_is_temporary(disk.is_temporary);
   *record.mutable_settings() = disk.settings;
   const Duration timeout = context_.options.operation_timeout;
-  const auto attempt_creation = [&](bool) { return try_create_disk(disk, record, guard); };
+  const auto attempt_creation = [&](bool) { return try_create_disk(creation); };
   Status status = co_await retry_with_backoff(timeout, attempt_creation);
   // The source's fold can use up timeout, so the attempts that need no fold get their own.
   if (status.message() == commit_conflict_message)
     status = co_await retry_with_backoff(timeout, attempt_creation);
   VARVE_CO_RETURN_IF_ERROR(status);
+  co_await release_reservation(context_.meta, std::move(creation.reservation));
   co_return record;
 }
 
+Task<Result<meta::Revision>> DiskCreator::apply_quota(Creation& creation) {
+  DiskRecord& record = creation.record;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const VersionedProject project,
+      co_await read_project(context_.meta, std::string(get_project_name(record.name()))));
+  fit_settings(record, project.value.quota());
+  if (needs_reservations(project.value) && !creation.reservation.exists() &&
+      !creation.disk.replaces_source) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        creation.reservation,
+        co_await reserve_disk(context_.meta, record.name(), record.size_bytes(), Growth::new_disk,
+                              creation.guard));
+  }
+  co_return project.revision;
+}
+
 Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
-    NewDisk& disk, store::ObjectWriter& writer) {
+    Creation& creation, store::ObjectWriter& writer) {
+  NewDisk& disk = creation.disk;
   auto* source = std::get_if<DiskVersion>(&disk.source);
   if (source == nullptr) {
     VARVE_CO_RETURN_IF_ERROR(check_disk_size(std::get<uint64_t>(disk.source)));
@@ -58,6 +87,10 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
                             co_await find_disk(context_.meta, source->name));
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
                             co_await server_.resolve_version(origin.value, source->point));
+  inherit_limits(creation.record, origin.value);
+  // The staging disk of an import has the image's share of the quota.
+  disk.replaces_source |= disk.is_image && origin.value.is_temporary() &&
+                          get_project_name(origin.value.name()) == get_project_name(disk.name);
   // A retry then needs no fold, so it is quick enough to fit between two collection cycles.
   *source = {format_qualified_name(origin.value.name(), origin.value.id()),
              version.get_fixed_point()};
@@ -65,15 +98,17 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
       context_.history, version.head, version.sequence, writer));
 }
 
-Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
-                                          const meta::OperationGuard& guard) {
+Task<Status> DiskCreator::try_create_disk(Creation& creation) {
+  DiskRecord& record = creation.record;
+  const meta::OperationGuard& guard = creation.guard;
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
   store::ObjectWriter writer(context_.store, gc_epoch);
   VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
-                            co_await write_initial_checkpoint(disk, writer));
+                            co_await write_initial_checkpoint(creation, writer));
+  record.set_size_bytes(checkpoint.size_bytes);
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision project_revision, co_await apply_quota(creation));
   context_.clock.report_stamped_disk(DiskId{record.id()}, WallTime());
   const meta::ClusterTime now = context_.get_cluster_time();
-  record.set_size_bytes(checkpoint.size_bytes);
   record.set_created_at_ns(now.wall_time.time_since_epoch().count());
   VARVE_CO_ASSIGN_OR_RETURN(
       const Hash head_hash,
@@ -86,6 +121,7 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
 
   NameRecord name_record;
   name_record.set_disk_id(record.id());
+  name_record.set_is_temporary(record.is_temporary());
   meta::Transaction transaction;
   transaction.put(get_name_key(record.name()), meta::Revision{}, name_record.SerializeAsString());
   transaction.put(get_disk_key(DiskId{record.id()}), meta::Revision{}, record.SerializeAsString());
@@ -95,6 +131,7 @@ Task<Status> DiskCreator::try_create_disk(NewDisk& disk, DiskRecord& record,
   // The source may have stopped being a root, and a later cycle has not seen the new head.
   if (is_rule_enforced("disk.create_requires_gc_epoch"))
     meta::require_gc_epoch(transaction, gc_epoch);
+  transaction.require_revision(get_project_key(get_project_name(record.name())), project_revision);
   guard.add_comparison(transaction);
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await creations_.commit(std::move(transaction)));

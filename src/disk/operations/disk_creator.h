@@ -13,7 +13,8 @@ struct NewDisk {
   bool is_temporary = false;
   // A size in bytes for an empty disk, or the state to clone.
   std::variant<uint64_t, DiskVersion> source;
-  DiskId id{};  // Zero selects a random one.
+  DiskId id{};                   // Zero selects a random one.
+  bool replaces_source = false;  // Then it does not count against its project's quota once more.
 };
 
 Status check_disk_size(uint64_t size_bytes);
@@ -27,10 +28,13 @@ class DiskCreator {
   Task<Result<DiskRecord>> create_disk(NewDisk disk, meta::OperationGuard guard);
 
  private:
-  Task<Result<history::Checkpoint>> write_initial_checkpoint(NewDisk& disk,
+  struct Creation;
+
+  Task<Result<history::Checkpoint>> write_initial_checkpoint(Creation& creation,
                                                              store::ObjectWriter& writer);
-  Task<Status> try_create_disk(NewDisk& disk, DiskRecord& record,
-                               const meta::OperationGuard& guard);
+  // Returns the revision of the project's record.
+  Task<Result<meta::Revision>> apply_quota(Creation& creation);
+  Task<Status> try_create_disk(Creation& creation);
 
   DiskServer& server_;
   ServerContext& context_;

@@ -1,7 +1,9 @@
 #include "disk/operations/disk_deletion.h"
 
+#include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/retry.h"
 #include "disk/operations/loss_acceptance.h"
 #include "disk/state/attachment_rules.h"
@@ -70,6 +72,13 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Opera
   VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, co_await find_deleted_disk(context.meta, name));
   NameRecord name_record;
   name_record.set_disk_id(disk.value.id());
+  VARVE_CO_ASSIGN_OR_RETURN(
+      meta::KeyValue reservation,
+      co_await reserve_disk(context.meta, disk.value.name(), get_provisioned_bytes(disk.value),
+                            Growth::new_disk, guard));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const VersionedProject project,
+      co_await read_project(context.meta, std::string(get_project_name(disk.value.name()))));
   while (disk.value.is_deleted()) {
     VARVE_CO_RETURN_IF_ERROR(
         co_await read_settled_name(context.meta, disk.value.name(), ReadMode::current));
@@ -82,6 +91,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Opera
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
     // An older release may have deleted the disk without a fence.
     disk.value.set_first_writable_epoch(disk.value.epoch() + 1);
+    fit_rate_limits(disk.value, project.value.quota());
     disk.value.clear_is_deleted();
     disk.value.clear_deleted_at_ns();
     disk.value.clear_deleted_at_uptime_ns();
@@ -100,6 +110,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Opera
     if (disk.value.is_deleted() && result.current_values[1].exists())
       co_return make_name_conflict(disk.value.name());
   }
+  co_await release_reservation(context.meta, std::move(reservation));
   co_return Status();
 }
 

@@ -71,7 +71,8 @@ Task<Result<std::optional<DiskRecord>>> create_recovery_clone(ServerContext& con
       .name = std::move(name),
       .settings = sealed.value.settings(),
       .source = DiskVersion{format_qualified_name(sealed.value.name(), sealed.value.id()), {}},
-      .id = DiskId{clone.clone_id()}};
+      .id = DiskId{clone.clone_id()},
+      .replaces_source = true};
   VARVE_CO_ASSIGN_OR_RETURN(DiskRecord record,
                             co_await creator.create_disk(std::move(disk), std::move(guard)));
   co_return record;

@@ -3,7 +3,9 @@
 #include <set>
 
 #include "base/parse.h"
+#include "base/project_name.h"
 #include "disk/catalog/groups.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
 #include "disk/operations/cut.h"
@@ -22,7 +24,7 @@ DiskPoint get_point(const RestoreMember& member) {
 
 // The member "vm-17-sys" or "sys" of the group "vm-17" becomes "vm-18-sys" in the group "vm-18".
 std::string derive_member_name(const RestoreMember& group, std::string_view name) {
-  const std::string& prefix = group.source_name();
+  const std::string_view prefix = get_local_name(group.source_name());
   const bool has_prefix = name.starts_with(prefix) &&
                           (name.size() == prefix.size() || !std::isalnum(name[prefix.size()]));
   return has_prefix ? fmt::format("{}{}", group.new_name(), name.substr(prefix.size()))
@@ -54,7 +56,7 @@ Task<Result<RestoreList>> list_group_members(meta::MetaStore& meta, RestoreMembe
                               co_await find_group_snapshot(meta, group, request.snapshot()));
   }
   if (!request.new_name().empty()) {
-    VARVE_CO_RETURN_IF_ERROR(validate_name(request.new_name()));
+    VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(request.new_name()));
     std::vector<std::string> keys{get_group_key(request.new_name())};
     VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(std::move(keys)));
     if (values.front().exists()) {
@@ -66,7 +68,8 @@ Task<Result<RestoreList>> list_group_members(meta::MetaStore& meta, RestoreMembe
   for (const DiskRecord& disk : group.members) {
     RestoreMember& member = *list.add_members() = request;
     member.set_source_name(format_qualified_name(disk.name(), disk.id()));
-    if (!request.new_name().empty()) member.set_new_name(derive_member_name(request, disk.name()));
+    if (!request.new_name().empty())
+      member.set_new_name(derive_member_name(request, get_local_name(disk.name())));
   }
   co_return list;
 }
@@ -100,6 +103,14 @@ class SourceReader {
     creation_time_ = context_.get_cluster_time();
     VARVE_CO_RETURN_IF_ERROR(co_await execution_.publish_intents(
         intents_, std::bind_front(&SourceReader::copy_state, this)));
+    for (const auto& [project_name, project] : projects_) {
+      if (!needs_reservations(project)) continue;
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await retry_with_backoff(context_.options.operation_timeout, [&](bool) {
+            return reserve_intents(context_.meta, project.name(), execution_.get_id(),
+                                   execution_.get_guard());
+          }));
+    }
     co_return std::move(intents_);
   }
 
@@ -129,7 +140,7 @@ class SourceReader {
       target.set_id(source.value.id());
       target.set_name(source.value.name());
     } else {
-      VARVE_CO_RETURN_IF_ERROR(validate_name(member.new_name()));
+      VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(member.new_name()));
       const Status status = (co_await find_live_disk(context_.meta, member.new_name())).status();
       if (!absl::IsNotFound(status))
         co_return status.ok() ? make_name_conflict(member.new_name()) : status;
@@ -137,6 +148,14 @@ class SourceReader {
       target.set_id(std::max<uint64_t>(context_.runtime.get_random(), 1));
       target.set_name(member.new_name());
       *target.mutable_settings() = new_disk_settings_;
+      inherit_limits(target, source.value);
+      const std::string project_name(get_project_name(target.name()));
+      if (!projects_.contains(project_name)) {
+        VARVE_CO_ASSIGN_OR_RETURN(VersionedProject project,
+                                  co_await read_project(context_.meta, project_name));
+        projects_.emplace(project_name, std::move(project.value));
+      }
+      fit_settings(target, projects_[project_name].quota());
     }
     sources_[index] = Source{std::move(source.value), get_point(member)};
     co_return Status();
@@ -228,6 +247,7 @@ class SourceReader {
   const DiskSettings new_disk_settings_;
   std::vector<std::optional<Source>> sources_;  // Absent for a member with an error.
   std::vector<Intent> intents_;
+  std::map<std::string, ProjectRecord> projects_;  // Of the new disks.
   meta::ClusterTime creation_time_;
 };
 

@@ -3,6 +3,7 @@
 #include "base/parse.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/ambiguous_time.h"
+#include "disk/catalog/catalog_index.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
 #include "disk/fold/unconfirmed_references.h"
@@ -262,14 +263,7 @@ Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export
 }
 
 Task<Result<std::vector<std::string>>> DiskServer::list_exports() {
-  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog,
-                            co_await read_committed_catalog(context_.meta));
-  std::vector<std::string> names;
-  for (const auto& [record, revision] : catalog.disks) {
-    if (!record.is_deleted() && !record.is_temporary()) names.push_back(record.name());
-  }
-  std::ranges::sort(names);
-  co_return names;
+  return list_live_names(context_.meta);
 }
 
 Task<Result<OwnerResponse>> DiskServer::call_owner(OwnerRequest request) {

@@ -56,7 +56,7 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::Operati
       co_await publication.prepare_head(disk, std::move(change.entries), std::move(attachments)));
 
   DiskRecord record = disk.record.value;
-  record.set_size_bytes(change.size_bytes);
+  change_size(record, change.size_bytes);
   if (change.replaces_named_attachments) {
     replace_named_attachments(record, disk.attachments.get_state().fence.attachment_id,
                               [&] { return disk.attachments.allocate_id(); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/parse.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/retention_holds.h"
@@ -136,6 +137,13 @@ class OwnerOperation {
   }
 
   Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {
+    const uint64_t retention_ns = disk_.get_settings().retention_ns();
+    if (request.refuses_shorter_retention() && request.has_retention_ns() &&
+        request.retention_ns() < retention_ns) {
+      co_return make_error(StatusCode::kPermissionDenied,
+                           "only the role admin may lower the retention of '{}' from {}",
+                           disk_.record.value.name(), format_duration(Duration(retention_ns)));
+    }
     Semaphore::Permit lock;
     if (request.has_retention_ns()) {
       // The fold applies the retention that it finds, so earlier writes are folded first.
@@ -147,6 +155,7 @@ class OwnerOperation {
     DiskRecord record = disk_.record.value;
     DiskSettings& settings = *record.mutable_settings();
     if (request.has_retention_ns()) apply_retention(record, Duration(request.retention_ns()));
+    if (request.has_label_list()) *settings.mutable_label_list() = request.label_list();
     if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
     if (request.has_max_bytes_per_second()) {
       settings.set_max_bytes_per_second(request.max_bytes_per_second());

@@ -42,6 +42,11 @@ class EtcdSession::SessionStore final : public MetaStore {
   Task<Result<ListResult>> list(std::string prefix, Revision revision) override {
     return send_request(store_->list(std::move(prefix), revision));
   }
+  Task<Result<ListResult>> list_page(std::string prefix, std::string after_key, size_t max_count,
+                                     Revision revision) override {
+    return send_request(
+        store_->list_page(std::move(prefix), std::move(after_key), max_count, revision));
+  }
   Task<Result<ChangeList>> list_changes(std::string prefix, Revision known_revision) override {
     return send_request(store_->list_changes(std::move(prefix), known_revision));
   }

@@ -86,11 +86,17 @@ Task<> EtcdStore::send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch) {
 }
 
 Task<Result<ListResult>> EtcdStore::list(std::string prefix, Revision revision) {
-  const size_t page_size = client_.get_options().list_page_size;
+  return list_page(std::move(prefix), "", SIZE_MAX, revision);
+}
+
+Task<Result<ListResult>> EtcdStore::list_page(std::string prefix, std::string after_key,
+                                              size_t max_count, Revision revision) {
   ListResult result{.revision = revision};
   while (true) {
-    const std::string first_key =
-        result.entries.empty() ? prefix : result.entries.back().key + '\0';
+    const size_t page_size =
+        std::min(client_.get_options().list_page_size, max_count - result.entries.size());
+    if (!result.entries.empty()) after_key = result.entries.back().key;
+    const std::string first_key = after_key.empty() ? prefix : std::max(prefix, after_key + '\0');
     VARVE_CO_ASSIGN_OR_RETURN(
         EtcdResponse page,
         co_await send_read(
@@ -99,7 +105,7 @@ Task<Result<ListResult>> EtcdStore::list(std::string prefix, Revision revision) 
     if (result.revision == Revision{}) result.revision = page.revision;
     for (std::vector<KeyValue>& range : page.ranges)
       std::ranges::move(range, std::back_inserter(result.entries));
-    if (!page.has_more) co_return result;
+    if (!page.has_more || result.entries.size() == max_count) co_return result;
   }
 }
 

@@ -16,6 +16,8 @@ class EtcdStore final : public MetaStore {
   Task<Result<std::vector<KeyValue>>> get_many(std::vector<std::string> keys) override;
   Task<Result<std::vector<KeyValue>>> get_current(std::vector<std::string> keys) override;
   Task<Result<ListResult>> list(std::string prefix, Revision revision = {}) override;
+  Task<Result<ListResult>> list_page(std::string prefix, std::string after_key, size_t max_count,
+                                     Revision revision) override;
   Task<Result<ChangeList>> list_changes(std::string prefix, Revision known_revision) override;
   Task<Result<CommitResult>> commit(Transaction transaction) override;
   Task<> wait_for_change(std::string prefix, Revision revision) override;

@@ -27,10 +27,10 @@ class DiskAdminTest : public testing::Test {
     image.is_image = true;
     return cluster_.run_admin(admin_.create_disk(std::move(image))).status();
   }
-  std::set<std::string> list_names(Task<Result<CatalogSnapshot>> read) {
+  std::set<std::string> list_names(DiskKind kind) {
     std::set<std::string> names;
-    const CatalogSnapshot catalog = cluster_.run_admin(std::move(read)).value();
-    for (const VersionedDisk& disk : catalog.disks) names.insert(disk.value.name());
+    const DiskPage page = cluster_.run_admin(list_disk_page(get_meta(), {.kind = kind})).value();
+    for (const DiskRecord& record : page.records) names.insert(record.name());
     return names;
   }
 
@@ -57,14 +57,14 @@ TEST_F(DiskAdminTest, ImageIndexGainsEarlierImagesAndReadsNoOtherRecord) {
   meta::Transaction removal;
   removal.remove(entry.key, entry.revision);
   ASSERT_TRUE(cluster_.run_admin(get_meta().commit(removal))->is_applied);
-  EXPECT_THAT(list_names(read_image_catalog(get_meta())), testing::Contains("earlier"));
+  EXPECT_THAT(list_names(DiskKind::image), testing::Contains("earlier"));
 
   ASSERT_OK(cluster_.run_admin(complete_image_index(get_meta())));
   ASSERT_OK(create_image("later"));
-  EXPECT_THAT(list_names(read_image_catalog(get_meta())), ElementsAre("earlier", "later"));
+  EXPECT_THAT(list_names(DiskKind::image), ElementsAre("earlier", "later"));
   ASSERT_OK(cluster_.run_admin(admin_.delete_disk("earlier")));
   ASSERT_OK(cluster_.run_admin(admin_.purge_disk("earlier")));
-  EXPECT_THAT(list_names(read_image_catalog(get_meta())), ElementsAre("later"));
+  EXPECT_THAT(list_names(DiskKind::image), ElementsAre("later"));
   EXPECT_EQ(cluster_.run_admin(get_meta().list(image_key_prefix))->entries.size(), 1);
 }
 
@@ -80,7 +80,7 @@ TEST_F(DiskAdminTest, DeletedCatalogSpansSeveralTransactionsAndReadsNoOtherRecor
   expected_names.erase("deleted-1");
   expected_names.erase("deleted-2");
   cluster_.get_etcd().get_options().stale_read_probability = 1;
-  EXPECT_EQ(list_names(read_deleted_catalog(get_meta())), expected_names);
+  EXPECT_EQ(list_names(DiskKind::deleted_disk), expected_names);
 }
 
 TEST_F(DiskAdminTest, RefusesRangesThatStartInTheFutureOrAfterTheirEnd) {

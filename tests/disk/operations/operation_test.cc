@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "disk/catalog/catalog_index.h"
 #include "disk/operations/operation_cluster.h"
 #include "runtime/combinators.h"
 
@@ -290,12 +291,16 @@ TEST(OperationRuleTest, ListingShowsACommittedOperationThatNobodyHasFinished) {
     cluster.start_operation(OperationCluster::make_default_request());
     cluster.hold_decision();
     cluster.get_host(OperationCluster::executor_index).kill();
-    EXPECT_EQ(cluster.run_admin(read_committed_catalog(cluster.get_meta()))->disks.size(), 3);
+    EXPECT_EQ(cluster.run_admin(list_disk_page(cluster.get_meta(), {}))->records.size(), 3);
     cluster.release_commits();
-    VARVE_ASSIGN_OR_RETURN(const CatalogSnapshot catalog,
-                           cluster.run_admin(read_committed_catalog(cluster.get_meta())));
-    if (catalog.disks.size() != 4)
-      return make_error(StatusCode::kInternal, "disk_count={}", catalog.disks.size());
+    VARVE_ASSIGN_OR_RETURN(const DiskPage page,
+                           cluster.run_admin(list_disk_page(cluster.get_meta(), {})));
+    VARVE_ASSIGN_OR_RETURN(const auto names,
+                           cluster.run_admin(list_live_names(cluster.get_meta())));
+    if (page.records.size() != 4 || names.size() != 4) {
+      return make_error(StatusCode::kInternal, "disk_count={} name_count={}", page.records.size(),
+                        names.size());
+    }
     return cluster.check_state("new", OperationCluster::make_text("a", "first"));
   });
 }
