@@ -29,8 +29,10 @@ log::WriteClass WriteClassifier::classify_write(const Write& write) {
 }
 
 bool WriteClassifier::detect_journal(ByteRange range) {
-  const bool is_append =
-      is_continuation(journal_tail_, range) || is_continuation(previous_write_.range, range);
+  // Any client may overwrite its last write, so that is an append only at the tail of a journal.
+  const bool extends_previous_write =
+      is_continuation(previous_write_.range, range) && range.end > previous_write_.range.end;
+  const bool is_append = is_continuation(journal_tail_, range) || extends_previous_write;
   if (is_append) journal_tail_ = range;
   journal_score_ =
       std::clamp(journal_score_ + (is_append ? append_score : -1), 0, max_journal_score);

@@ -46,12 +46,21 @@ TEST_F(WriteClassifierTest, TakesPoissonArrivalsForAsynchronous) {
   }
 }
 
+TEST_F(WriteClassifierTest, TakesRandomWritesThatAreOverwrittenForAsynchronous) {
+  uint64_t offset = 0;
+  for (int index = 0; index < 10'000; ++index) {
+    now_ += 10ms;
+    if (index == 0 || random_() % 3 != 0) offset = random_() % gibibyte * block_size;
+    ASSERT_FALSE(is_synchronous(offset, 1)) << "index=" << index;
+  }
+}
+
 TEST_F(WriteClassifierTest, RecognizesASlowJournalAmongPageWrites) {
   // Each block of the journal is written twice.
   for (uint64_t commit_index = 0; commit_index < 40; ++commit_index) {
     const bool is_commit_synchronous = is_synchronous((100 + commit_index / 2) * block_size, 1);
-    EXPECT_EQ(is_commit_synchronous, commit_index >= 3) << "commit_index=" << commit_index;
-    submit_round(commit_index < 3 ? 0 : 4, 2s);
+    EXPECT_EQ(is_commit_synchronous, commit_index >= 4) << "commit_index=" << commit_index;
+    submit_round(commit_index < 4 ? 0 : 4, 2s);
   }
   submit_round(100);
   EXPECT_EQ(submit_round(1), 0);
