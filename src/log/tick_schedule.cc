@@ -1,12 +1,16 @@
 #include "log/tick_schedule.h"
 
+#include <algorithm>
+
 namespace varve::log {
 namespace {
 
 constexpr int periods_per_sample = 16;
-// Ticks stop at half of this.
-constexpr double min_entries_per_period = 2;
-// Above this size the fixed cost of a batch is small, and its transfer adds to the latency.
+// Ticks stop at half of this. At this rate they merge few batches, but a log node syncs the batches
+// of three streams together.
+constexpr double min_entries_per_period = 1;
+// Above either value the fixed cost of a batch is small, so the period is halved.
+constexpr double max_entries_per_period = 40;
 constexpr double max_bytes_per_period = 256 * kibibyte;
 constexpr int max_period_divisor = 4;
 
@@ -19,7 +23,9 @@ void TickSchedule::update_period(MonotonicTime now) {
   const double entry_count = period_fraction * static_cast<double>(entry_count_);
   const double byte_count = period_fraction * static_cast<double>(payload_bytes_);
   int divisor = 1;
-  while (divisor < max_period_divisor && byte_count > divisor * max_bytes_per_period) divisor *= 2;
+  const double load =
+      std::max(entry_count / max_entries_per_period, byte_count / max_bytes_per_period);
+  while (divisor < max_period_divisor && load > divisor) divisor *= 2;
   const double min_entry_count = min_entries_per_period / (is_periodic() ? 2 : 1);
   period_ = entry_count >= min_entry_count ? max_period_ / divisor : Duration::zero();
   sample_start_time_ = now;
