@@ -87,6 +87,12 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
   return builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
 }
 
+PendingConfirmation BatchReplicator::request_confirmation() {
+  const MonotonicTime next_tick_time = context_.runtime.get_next_reaping_time();
+  return confirmer_.request_confirmation(tick_task_.empty() ? MonotonicTime::max()
+                                                            : next_tick_time + smoothed_latency_);
+}
+
 void BatchReplicator::switch_segment(const SegmentRecord& segment) {
   requests_.cancel_all();
   members_ = SegmentMembers(segment, options_);
@@ -171,7 +177,8 @@ Task<> BatchReplicator::run_ticks() {
     const MonotonicTime next_tick_time =
         now + ticks_.get_delay_to_next_tick(context_.clock.get_time(now).wall_time);
     runtime.get_deferred_input().reap(now, next_tick_time);
-    co_await runtime.get_deferred_input().wait_until_drained();
+    if (runtime.get_deferred_input().is_active())
+      co_await runtime.get_deferred_input().wait_until_drained();
     is_tick_due_ = true;
     has_work_.notify_all();
     co_await sleep_until(next_tick_time);
@@ -188,7 +195,7 @@ Task<> BatchReplicator::run_sender() {
     if (is_fenced_) co_return;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (ticks_.is_periodic() && tick_task_.empty()) tick_task_.spawn(run_ticks());
-    admit_batches();
+    admit_batches(now);
     mark_timed_out_members(now);
     send_missing_copies(now);
   }
@@ -210,7 +217,7 @@ bool BatchReplicator::can_admit_batch() const {
          std::ranges::count_if(window_, has_immediate_entries) < group_commit_depth;
 }
 
-void BatchReplicator::admit_batches() {
+void BatchReplicator::admit_batches(MonotonicTime now) {
   while (can_admit_batch()) {
     const size_t immediate_count = std::min(immediate_entry_count_, builder_.get_entry_count());
     immediate_entry_count_ -= immediate_count;
@@ -219,6 +226,7 @@ void BatchReplicator::admit_batches() {
                        .bytes = builder_.take_batch(durable_through_)});
     in_flight_bytes_ += get_total_size(window_.back().bytes);
     window_.back().is_coded = should_code_newest_batch();
+    confirmer_.record_batch(now + smoothed_latency_);
     batch_metric_.Increment();
   }
   if (builder_.is_empty()) is_tick_due_ = false;
@@ -314,11 +322,12 @@ Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
   get_batch().copies[member_index] = {CopyState::pending, now};
   ++members_[member_index].pending_append_count;
   const bool is_fragment = get_batch().is_coded;
+  const RequestStamp stamp = make_stamp(now);
   const Result<Buffer> response = co_await send_batch(member_index, get_batch());
   // The sender must be waiting again in order to see a failure that was immediate.
   if (!response.ok()) co_await context_.runtime.wait_for_next_iteration();
   --members_[member_index].pending_append_count;
-  const bool is_accepted = handle_response(member_index, response, now);
+  const bool is_accepted = handle_response(member_index, response, stamp);
   if (is_accepted) {
     clear_suspicion(member_index);
     context_.health.record_response(members_.get_node_id(member_index), health::RequestKind::append,
@@ -477,6 +486,7 @@ void BatchReplicator::send_heartbeats(MonotonicTime threshold, bool include_spar
 
 Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
   members_[member_index].heartbeat_send_time = now;
+  const RequestStamp stamp = make_stamp(now);
   const Result<Buffer> response =
       co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
   MemberState& member = members_[member_index];
@@ -486,7 +496,7 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
                                     now);
   }
   // A heartbeat touches no disk, so it does not clear a member whose append has timed out.
-  if (handle_response(member_index, response, now) && member.suspect_since &&
+  if (handle_response(member_index, response, stamp) && member.suspect_since &&
       member.pending_append_count == 0) {
     clear_suspicion(member_index);
     has_work_.notify_all();
@@ -494,11 +504,11 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
 }
 
 Task<bool> BatchReplicator::send_confirmation(size_t member_index) {
-  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  const RequestStamp stamp = make_stamp(context_.runtime.get_monotonic_time());
   const Result<Buffer> response =
       co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
-  handle_response(member_index, response, now);
-  co_return renews_lease(response) && may_acknowledge(context_.runtime.get_monotonic_time());
+  handle_response(member_index, response, stamp);
+  co_return renews_lease(response);
 }
 
 Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFlightBatch& batch) {
@@ -525,11 +535,13 @@ Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, rpc::Met
 }
 
 bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>& response,
-                                      MonotonicTime send_time) {
+                                      RequestStamp stamp) {
   const AppendOutcome outcome = parse_outcome(response);
   MemberState& member = members_[member_index];
   if (renews_lease(response)) {
-    member.renewal_time = std::max(member.renewal_time, send_time);
+    if (may_acknowledge(context_.runtime.get_monotonic_time()))
+      confirmer_.record_acceptance(member_index, stamp.last_read_number);
+    member.renewal_time = std::max(member.renewal_time, stamp.send_time);
     const MonotonicTime renewal_time = members_.get_renewal_time();
     if (renewal_time + lease_period_ > lease_expiry_time_) {
       lease_expiry_time_ = renewal_time + lease_period_;
@@ -545,7 +557,7 @@ bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>&
     has_failure_.notify_all();
   }
   if (outcome == AppendOutcome::failed) {
-    record_failure(member_index, send_time);
+    record_failure(member_index, stamp.send_time);
   } else {
     mark_suspect(member_index, context_.runtime.get_monotonic_time());
   }

@@ -34,7 +34,7 @@ class BatchReplicator {
   // Makes a fold high-priority until it covers the batches that are durable now.
   void request_high_priority_fold();
   void mark_fenced();
-  // After deadline no batch becomes durable and no round is confirmed, until the next call.
+  // After deadline no batch becomes durable and no read is confirmed, until the next call.
   void set_acknowledgement_deadline(MonotonicTime deadline);
   void set_lease_period(Duration period);
   // The next batch becomes durable only on all members, unless end_idle_mark is called first.
@@ -45,6 +45,7 @@ class BatchReplicator {
 
   BatchNumber get_durable_batch_number() const { return durable_through_; }
   bool has_lease() const;
+  PendingConfirmation request_confirmation();
   QuorumConfirmer& get_confirmer() { return confirmer_; }
   bool is_fenced() const { return is_fenced_; }
   bool is_idle() const { return window_.empty() && builder_.is_empty(); }
@@ -68,6 +69,11 @@ class BatchReplicator {
     CopyState state = CopyState::absent;
     MonotonicTime send_time;
   };
+  // What the acceptance of a request proves, since it is taken before the request is sent.
+  struct RequestStamp {
+    MonotonicTime send_time;
+    ReadNumber last_read_number{};
+  };
   struct InFlightBatch {
     size_t immediate_entry_count = 0;
     bool is_periodic = false;
@@ -89,7 +95,7 @@ class BatchReplicator {
   Task<> run_sender();
   // True if the oldest unsent batch leaves now.
   bool can_admit_batch() const;
-  void admit_batches();
+  void admit_batches(MonotonicTime now);
   bool should_code_newest_batch() const;
   void mark_timed_out_members(MonotonicTime now);
   void send_missing_copies(MonotonicTime now);
@@ -123,9 +129,12 @@ class BatchReplicator {
   Task<Result<Buffer>> send_request(size_t member_index, rpc::Method method,
                                     const BufferChain& batch, Duration timeout);
   Task<Result<Buffer>> send_batch(size_t member_index, const InFlightBatch& batch);
-  // Updates the lease and the member's health. Returns whether the request was accepted.
-  bool handle_response(size_t member_index, const Result<Buffer>& response,
-                       MonotonicTime send_time);
+  RequestStamp make_stamp(MonotonicTime now) const {
+    return {now, confirmer_.get_last_read_number()};
+  }
+  // Updates the lease, the confirmed reads and the member's health. Returns whether the request was
+  // accepted.
+  bool handle_response(size_t member_index, const Result<Buffer>& response, RequestStamp stamp);
   void mark_suspect(size_t member_index, MonotonicTime now);
   void record_failure(size_t member_index, MonotonicTime send_time);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <numeric>
 
+#include "base/safety_rule.h"
+
 namespace varve::log {
 
 QuorumConfirmer::QuorumConfirmer(Runtime& runtime, const SegmentMembers& members,
@@ -14,21 +16,47 @@ QuorumConfirmer::QuorumConfirmer(Runtime& runtime, const SegmentMembers& members
   tasks_.spawn(run_rounds());
 }
 
-ConfirmationRound QuorumConfirmer::request_round() {
-  has_request_.notify_all();
-  return requested_round_ = get_next(started_round_);
+PendingConfirmation QuorumConfirmer::request_confirmation(MonotonicTime batch_reply_time) {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  last_read_number_ = get_next(last_read_number_);
+  if (schedule_.should_start_round(now, batch_reply_time)) request_round(last_read_number_);
+  return {last_read_number_, now};
 }
 
-Task<bool> QuorumConfirmer::wait_until_confirmed(ConfirmationRound round, MonotonicTime deadline) {
-  while (!is_confirmed(round) && !is_stopped_ && co_await has_result_.wait_until(deadline)) {
+bool QuorumConfirmer::try_confirm(PendingConfirmation request) {
+  if (request.read_number > confirmed_through_) return false;
+  schedule_.record_read_duration(runtime_.get_monotonic_time() - request.arrival_time);
+  return true;
+}
+
+Task<bool> QuorumConfirmer::wait_until_confirmed(PendingConfirmation request,
+                                                 MonotonicTime deadline) {
+  schedule_.record_read_duration(runtime_.get_monotonic_time() - request.arrival_time);
+  request_round(request.read_number);
+  while (request.read_number > confirmed_through_ && !is_stopped_ &&
+         co_await has_result_.wait_until(deadline)) {
   }
-  co_return is_confirmed(round);
+  co_return request.read_number <= confirmed_through_;
+}
+
+void QuorumConfirmer::record_acceptance(size_t member_index, ReadNumber last_read_number) {
+  if (!is_rule_enforced("log.confirmation_needs_later_request"))
+    last_read_number = last_read_number_;
+  ReadNumber& accepted_through = progress_[member_index].accepted_through;
+  if (last_read_number <= accepted_through || is_stopped_) return;
+  accepted_through = last_read_number;
+  std::array<ReadNumber, max_member_count> numbers{};
+  std::ranges::transform(progress_, numbers.begin(), &MemberProgress::accepted_through);
+  std::ranges::sort(numbers, std::greater());
+  if (numbers[write_quorum - 1] <= confirmed_through_) return;
+  confirmed_through_ = numbers[write_quorum - 1];
+  has_result_.notify_all();
 }
 
 void QuorumConfirmer::reset_members() {
   heartbeats_.cancel_all();
   progress_ = {};
-  if (!is_confirmed(started_round_)) send_to_best_members();
+  if (is_round_running()) send_to_best_members();
 }
 
 void QuorumConfirmer::stop() {
@@ -36,15 +64,28 @@ void QuorumConfirmer::stop() {
   has_result_.notify_all();
 }
 
+void QuorumConfirmer::request_round(ReadNumber read_number) {
+  urgent_through_ = std::max(urgent_through_, read_number);
+  if (urgent_through_ > confirmed_through_) has_urgent_read_.notify_all();
+}
+
 Task<> QuorumConfirmer::run_rounds() {
   while (!is_stopped_) {
-    while (is_confirmed(requested_round_)) co_await has_request_.wait();
+    while (urgent_through_ <= confirmed_through_) co_await has_urgent_read_.wait();
     co_await runtime_.wait_for_end_of_iteration();
-    started_round_ = requested_round_;
+    if (urgent_through_ <= confirmed_through_) continue;
+    const MonotonicTime start_time = runtime_.get_monotonic_time();
+    round_read_number_ = last_read_number_;
+    schedule_.record_round_start();
+    round_metric_.Increment();
     send_to_best_members();
-    while (!is_confirmed(started_round_) && !is_stopped_) {
-      if (!co_await has_result_.wait_for(hedge_delay_)) send_to_remaining_members();
+    for (MonotonicTime hedge_time = start_time + hedge_delay_;
+         is_round_running() && !is_stopped_;) {
+      if (co_await has_result_.wait_until(hedge_time)) continue;
+      send_to_remaining_members();
+      hedge_time = runtime_.get_monotonic_time() + hedge_delay_;
     }
+    schedule_.record_round_duration(runtime_.get_monotonic_time() - start_time);
   }
 }
 
@@ -63,7 +104,7 @@ void QuorumConfirmer::send_to_best_members() {
 void QuorumConfirmer::send_to_remaining_members() {
   for (size_t index = 0; index < members_.size(); ++index) {
     MemberProgress& progress = progress_[index];
-    if (progress.accepted_round == started_round_) continue;
+    if (progress.accepted_through >= round_read_number_) continue;
     if (progress.pending_count > 0) {
       progress.is_late = true;
     } else {
@@ -73,19 +114,10 @@ void QuorumConfirmer::send_to_remaining_members() {
 }
 
 Task<> QuorumConfirmer::confirm_with_member(size_t member_index) {
-  const ConfirmationRound round = started_round_;
   MemberProgress& progress = progress_[member_index];
   ++progress.pending_count;
-  const bool is_accepted = co_await send_heartbeat_(member_index);
+  progress.is_late = !co_await send_heartbeat_(member_index);
   --progress.pending_count;
-  progress.is_late = !is_accepted;
-  if (!is_accepted || is_stopped_) co_return;
-  progress.accepted_round = std::max(progress.accepted_round, round);
-  const size_t accepted_count =
-      std::ranges::count(progress_, round, &MemberProgress::accepted_round);
-  if (accepted_count < write_quorum || is_confirmed(round)) co_return;
-  confirmed_round_ = round;
-  has_result_.notify_all();
 }
 
 }  // namespace varve::log

@@ -38,12 +38,16 @@ class StreamWriter {
   // Reads the clock. True if three members have responded within the lease period. It is only a
   // hint that the log works: a successor may exist. False once fenced.
   bool has_lease() const { return replicator_->has_lease(); }
-  // Once the returned round is confirmed, no successor had served anything before this call.
-  ConfirmationRound request_confirmation() { return replicator_->get_confirmer().request_round(); }
+  // Once the returned request is confirmed, no successor had served anything before this call.
+  PendingConfirmation request_confirmation() { return replicator_->request_confirmation(); }
+  // The fast path of wait_until_confirmed. Call either when the read's data is ready.
+  bool try_confirm(PendingConfirmation request) {
+    return replicator_->get_confirmer().try_confirm(request);
+  }
   // Returns false after the deadline, or if the stream is fenced first.
-  Task<bool> wait_until_confirmed(ConfirmationRound round,
+  Task<bool> wait_until_confirmed(PendingConfirmation request,
                                   MonotonicTime deadline = MonotonicTime::max()) {
-    return replicator_->get_confirmer().wait_until_confirmed(round, deadline);
+    return replicator_->get_confirmer().wait_until_confirmed(request, deadline);
   }
   // True once the writer knows that the stream is fenced. It finds out within about a lease period.
   bool is_fenced() const { return replicator_->is_fenced(); }

@@ -4,15 +4,15 @@
 namespace varve::log {
 namespace {
 
-bool wait_for_round(TestStream& stream, ConfirmationRound round, Duration timeout) {
+bool wait_for_confirmation(TestStream& stream, PendingConfirmation confirmation, Duration timeout) {
   SimulatedNode& node = stream.get_cluster().get_client(0);
   const MonotonicTime deadline = node.get_context().runtime.get_monotonic_time() + timeout;
   return stream.get_cluster().run(
-      node.call(stream.get_writer().wait_until_confirmed(round, deadline)));
+      node.call(stream.get_writer().wait_until_confirmed(confirmation, deadline)));
 }
 
 bool confirm_stream(TestStream& stream, Duration timeout) {
-  return wait_for_round(stream, stream.get_writer().request_confirmation(), timeout);
+  return wait_for_confirmation(stream, stream.get_writer().request_confirmation(), timeout);
 }
 
 TEST(QuorumConfirmerTest, IdleStreamNeedsNeitherEtcdNorTwoOfItsMembers) {
@@ -34,12 +34,12 @@ TEST(QuorumConfirmerTest, TwoMembersConfirmNothingDespiteTheLease) {
   TestStream stream;
   ASSERT_TRUE(confirm_stream(stream, 1s));
   stream.block_members(stream.get_writer_host(), {0, 1, 2});
-  const ConfirmationRound round = stream.get_writer().request_confirmation();
-  EXPECT_FALSE(wait_for_round(stream, round, 50ms));
+  const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
+  EXPECT_FALSE(wait_for_confirmation(stream, confirmation, 50ms));
   EXPECT_TRUE(stream.get_writer().has_lease());
-  EXPECT_FALSE(wait_for_round(stream, round, 5s));
+  EXPECT_FALSE(wait_for_confirmation(stream, confirmation, 5s));
   stream.get_cluster().get_network().unblock_all();
-  EXPECT_TRUE(wait_for_round(stream, round, 10s));
+  EXPECT_TRUE(wait_for_confirmation(stream, confirmation, 10s));
 }
 
 TEST(QuorumConfirmerTest, RepliesThatWaitedInAPausedWriterConfirmNoLaterRound) {
@@ -50,10 +50,87 @@ TEST(QuorumConfirmerTest, RepliesThatWaitedInAPausedWriterConfirmNoLaterRound) {
   stream.get_cluster().run_for(1ms);
   stream.get_writer_host().pause();
   ASSERT_OK(stream.recover_and_check());
-  const ConfirmationRound round = stream.get_writer().request_confirmation();
+  const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
   stream.get_writer_host().resume();
-  EXPECT_FALSE(wait_for_round(stream, round, 1min));
+  EXPECT_FALSE(wait_for_confirmation(stream, confirmation, 1min));
   EXPECT_TRUE(stream.get_writer().is_fenced());
+}
+
+TEST(QuorumConfirmerTest, AcceptedBatchConfirmsNoLaterRead) {
+  expect_rule_is_necessary("log.confirmation_needs_later_request", "a read is confirmed", [] {
+    TestStream stream;
+    stream.get_cluster().get_network().get_options().latency = {2ms, 2ms};
+    VARVE_RETURN_IF_ERROR(stream.write_entries(1));
+    stream.block_writer_from_etcd();
+    stream.append_entry();
+    stream.get_cluster().run_for(1ms);
+    stream.get_writer_host().pause();
+    VARVE_RETURN_IF_ERROR(stream.recover_and_check());
+    const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
+    stream.get_writer_host().resume();
+    return wait_for_confirmation(stream, confirmation, 1min)
+               ? absl::InternalError("a read is confirmed")
+               : Status();
+  });
+}
+
+// Runs read_count reads, one per interval, whose data is ready after read_duration. Returns the
+// number of those that were not confirmed by then.
+size_t run_reads(TestStream& stream, int read_count, Duration interval, Duration read_duration,
+                 bool has_writes) {
+  size_t delayed_count = 0;
+  const auto run_read = [&]() -> Task<> {
+    const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
+    co_await sleep_for(read_duration);
+    if (stream.get_writer().try_confirm(confirmation)) co_return;
+    ++delayed_count;
+    EXPECT_TRUE(co_await stream.get_writer().wait_until_confirmed(confirmation));
+  };
+  for (int index = 0; index < read_count; ++index) {
+    if (has_writes) stream.append_entry(100, WriteClass::asynchronous);
+    stream.get_cluster().get_client(0).get_runtime().spawn(run_read());
+    stream.get_cluster().run_for(interval);
+  }
+  stream.get_cluster().run_for(read_duration + 10ms);
+  return delayed_count;
+}
+
+double get_round_count() { return get_counter("varve_log_confirmation_rounds_total", "").Value(); }
+
+TEST(QuorumConfirmerTest, BatchesConfirmSlowReadsWithoutHeartbeats) {
+  TestStream stream;
+  run_reads(stream, 400, 500us, 8ms, /*has_writes=*/true);
+  const double initial_round_count = get_round_count();
+  EXPECT_EQ(run_reads(stream, 400, 500us, 8ms, /*has_writes=*/true), 0);
+  EXPECT_LE(get_round_count() - initial_round_count, 4);
+}
+
+TEST(QuorumConfirmerTest, OverlappingReadsShareRoundsWithoutWaiting) {
+  TestStream stream;
+  run_reads(stream, 100, 500us, 5ms, /*has_writes=*/false);
+  const double initial_round_count = get_round_count();
+  EXPECT_LE(run_reads(stream, 400, 500us, 5ms, /*has_writes=*/false), 20);
+  EXPECT_LE(get_round_count() - initial_round_count, 80);
+}
+
+TEST(QuorumConfirmerTest, LoneReadIsConfirmedWhileItRuns) {
+  TestStream stream;
+  EXPECT_EQ(run_reads(stream, 100, 3ms, 2ms, /*has_writes=*/false), 0);
+}
+
+TEST(QuorumConfirmerTest, ReadDoesNotWaitForTheDeviceOfABatch) {
+  TestStream stream;
+  run_reads(stream, 400, 500us, 8ms, /*has_writes=*/true);
+  for (size_t index = 0; index < max_member_count; ++index) {
+    simulator::SimulatedDiskOptions& options =
+        stream.get_member_host(index).get_disk().get_options();
+    options.stall_probability = 1;
+    options.stall_duration = {500ms, 500ms};
+  }
+  const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
+  stream.append_entry();
+  stream.get_cluster().run_for(5ms);
+  EXPECT_TRUE(wait_for_confirmation(stream, confirmation, 5ms));
 }
 
 TEST(QuorumConfirmerTest, WriterConfirmsNothingAfterARecovery) {

@@ -230,16 +230,17 @@ class DiskAttachment final : public ReadingAttachment {
 
   bool is_immutable() const override { return false; }
 
-  // No successor had acknowledged a write when round was requested, so a version that was chosen
-  // after that request is not stale. A lease would not show this if the host's clock had stopped.
-  Task<Status> confirm_read(log::ConfirmationRound round) {
+  // No successor had acknowledged a write when confirmation was requested, so a version that was
+  // chosen after that request is not stale. A lease would not show this if the host's clock had
+  // stopped.
+  Task<Status> confirm_read(log::PendingConfirmation confirmation) {
     if (!is_rule_enforced("disk.read_needs_confirmation")) co_return Status();
-    const bool is_confirmed = co_await stream_.writer->wait_until_confirmed(round);
+    const bool is_confirmed = co_await stream_.writer->wait_until_confirmed(confirmation);
     co_return is_confirmed ? Status() : absl::UnavailableError("this server has been fenced");
   }
 
   Task<Result<BufferChain>> try_read(ByteRange range) override {
-    const log::ConfirmationRound round = stream_.writer->request_confirmation();
+    const log::PendingConfirmation confirmation = stream_.writer->request_confirmation();
     const size_t max_patch_count = max_patches_per_block * range.get_block_count();
     std::optional<Semaphore::Permit> fragmented_read_permit;
     std::vector<Patch> patches;
@@ -263,20 +264,21 @@ class DiskAttachment final : public ReadingAttachment {
     Result<BufferChain> bytes = co_await read_with_patches(range, std::move(patches));
     if (fragmented_read_permit && bytes.ok()) bytes = BufferChain{concatenate_buffers(*bytes)};
     fragmented_read_permit.reset();
-    VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(round));
+    if (!stream_.writer->try_confirm(confirmation))
+      VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(confirmation));
     co_return bytes;
   }
 
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
       ByteRange range, size_t max_extent_count) override {
-    const log::ConfirmationRound round = stream_.writer->request_confirmation();
+    const log::PendingConfirmation confirmation = stream_.writer->request_confirmation();
     const size_t max_count =
         std::clamp(max_extent_count, min_allocation_patch_count, max_allocation_patch_count);
     std::vector<Patch> patches = disk_.unfolded.find_patches(range, max_count);
     if (patches.size() == max_count) range.end = patches.back().range.end;
     auto extents =
         co_await read_allocation(get_block_map(), range, std::move(patches), max_extent_count);
-    VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(round));
+    VARVE_CO_RETURN_IF_ERROR(co_await confirm_read(confirmation));
     co_return extents;
   }
 

@@ -174,10 +174,10 @@ Task<Status> OwnedStream::wait_for_lease(MonotonicTime deadline) {
 
 Task<bool> OwnedStream::confirm_ownership() {
   if (!is_rule_enforced("disk.owner_request_needs_confirmation")) co_return true;
-  const log::ConfirmationRound round = state_.writer->request_confirmation();
+  const log::PendingConfirmation confirmation = state_.writer->request_confirmation();
   while (has_lease()) {
     const MonotonicTime deadline = state_.context.get_deadline(lease_poll_interval);
-    if (co_await state_.writer->wait_until_confirmed(round, deadline)) co_return true;
+    if (co_await state_.writer->wait_until_confirmed(confirmation, deadline)) co_return true;
   }
   co_return false;
 }
