@@ -23,6 +23,7 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"fill_disk", &FaultInjector::fill_disk},
       {"fill_all_disks", &FaultInjector::fill_all_disks},
       {"step_clock", &FaultInjector::step_clock},
+      {"stop_clock", &FaultInjector::stop_clock},
       {"stop_etcd", &FaultInjector::stop_etcd},
       {"drain_node", &FaultInjector::drain_node},
       {"replace_node", &FaultInjector::replace_node, true},
@@ -194,6 +195,11 @@ Task<> FaultInjector::isolate_node(simulator::Host& host) {
 
 // Clients still reach the node.
 Task<> FaultInjector::isolate_from_peers(simulator::Host& host) {
+  return block_links(list_peer_links(host));
+}
+
+// Usually includes the links to etcd.
+std::vector<simulator::LinkFilter> FaultInjector::list_peer_links(const simulator::Host& host) {
   std::vector<simulator::LinkFilter> filters;
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
     const simulator::Host* peer = &cluster_.get_host(index);
@@ -201,7 +207,7 @@ Task<> FaultInjector::isolate_from_peers(simulator::Host& host) {
   }
   const simulator::Host* etcd = &cluster_.get_etcd().get_host();
   if (random_.draw_bool(0.7)) filters.insert(filters.end(), {{&host, etcd}, {etcd, &host}});
-  return block_links(std::move(filters));
+  return filters;
 }
 
 Task<> FaultInjector::block_one_way(simulator::Host& host) {
@@ -274,6 +280,22 @@ Task<> FaultInjector::step_clock(simulator::Host& host) {
   host.step_wall_clock(random_.draw_bool(0.5) ? distance : -distance);
   co_await wait_for_fault_duration();
   if (random_.draw_bool(0.7)) host.step_wall_clock(-host.get_wall_clock_error());
+}
+
+// The node resumes without knowing that time has passed. If its clients reach it before its peers
+// do, it has their requests and a lease that seems valid.
+Task<> FaultInjector::stop_clock(simulator::Host& host) {
+  const Duration pause_time = cluster_.get_time();
+  host.pause();
+  const bool is_isolated = random_.draw_bool(0.7);
+  const simulator::SimulatedNetwork::BlockId id = cluster_.get_network().block(
+      is_isolated ? list_peer_links(host) : std::vector<simulator::LinkFilter>());
+  co_await wait_for_fault_duration();
+  // Otherwise the power has been cut meanwhile.
+  if (host.is_paused()) host.rewind_monotonic_clock(cluster_.get_time() - pause_time);
+  host.resume();
+  co_await sleep_for(random_.draw_duration({0s, 500ms}));
+  cluster_.get_network().unblock(id);
 }
 
 Task<> FaultInjector::stop_etcd(simulator::Host& /*host*/) {

@@ -37,6 +37,7 @@ class FaultInjector {
   Task<> apply_until_acknowledged(simulator::Host& host, admin::Change change);
   Task<> wait_for_fault_duration();
   Task<> block_links(std::vector<simulator::LinkFilter> filters);
+  std::vector<simulator::LinkFilter> list_peer_links(const simulator::Host& host);
   void end_process(simulator::Host& host);
 
   Task<> kill_node(simulator::Host& host);
@@ -55,6 +56,7 @@ class FaultInjector {
   Task<> fill_disk(simulator::Host& host);
   Task<> fill_all_disks(simulator::Host& host);
   Task<> step_clock(simulator::Host& host);
+  Task<> stop_clock(simulator::Host& host);
   Task<> stop_etcd(simulator::Host& host);
   Task<> drain_node(simulator::Host& host);
   Task<> replace_node(simulator::Host& host);
