@@ -100,7 +100,7 @@ def take_sample(cluster: Cluster, writers: list[DiskWriter], earlier_samples: li
         status["stored_bytes"], measure_store_files(cluster),
         [node["resident_bytes"] for node in status["nodes"]],
         random.choice(writers).is_restore_exact(retention_seconds - SAMPLE_INTERVAL_SECONDS),
-        STRIPE_REDUNDANCY if arguments.erasure_coding else COPY_COUNT)
+        COPY_COUNT if arguments.erasure_coding is False else STRIPE_REDUNDANCY)
 
 
 def kill_and_restart_nodes(cluster: Cluster) -> None:

@@ -57,10 +57,9 @@ struct ClusterConfig {
 
   Duration retention = 72h;
   bool allow_purge = false;
-  // Stores new blocks in stripes, which take about half the space of three copies. It is off until
-  // all its fault runs pass. Turn it on where space matters more than cold random reads; see
-  // journal/store/decisions/default-layout.md.
-  bool has_erasure_coding = false;
+  // Stores new blocks in stripes, which take about half the space of three copies. A file without
+  // the key means false; see journal/store/decisions/default-layout.md.
+  bool has_erasure_coding = true;
   Duration lost_after = 5min;
   Duration gc_interval = 6h;  // An upper bound. Zero disables automatic collection.
   Duration max_fold_delay = 10s;

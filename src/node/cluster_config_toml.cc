@@ -34,8 +34,7 @@ void visit_cluster_keys(ClusterConfig& config, auto& visitor) {
   visitor.visit_key("revoked_credentials", config.revoked_credentials);
   visitor.visit_key("retention", config.retention);
   visitor.visit_key("allow_purge", config.allow_purge);
-  visitor.visit_new_key("erasure_coding", config.has_erasure_coding,
-                        ClusterConfig().has_erasure_coding);
+  visitor.visit_new_key("erasure_coding", config.has_erasure_coding, /*absent_value=*/false);
   visitor.visit_key("lost_after", config.lost_after);
   visitor.visit_key("gc_interval", config.gc_interval);
   visitor.visit_key("max_fold_delay", config.max_fold_delay);
@@ -69,7 +68,8 @@ class TableReader {
       status_.Update(make_located_error(*value, fmt::format("key '{}': {}", key, status)));
     }
   }
-  void visit_new_key(std::string_view key, bool& field, bool /*default_value*/) {
+  void visit_new_key(std::string_view key, bool& field, bool absent_value) {
+    field = absent_value;
     visit_key(key, field);
   }
 
@@ -174,8 +174,8 @@ class TableWriter {
     }
   }
   // An earlier release refuses a file with such a key, so it is written only when needed.
-  void visit_new_key(std::string_view key, bool field, bool default_value) {
-    if (field != default_value) visit_key(key, field);
+  void visit_new_key(std::string_view key, bool field, bool absent_value) {
+    if (field != absent_value) visit_key(key, field);
   }
   void begin_array_table(std::string_view key) { text_ += fmt::format("\n[[{}]]\n", key); }
   const std::string& get_text() const { return text_; }

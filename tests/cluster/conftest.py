@@ -32,5 +32,5 @@ def cluster(start_cluster):
 
 @pytest.fixture(params=["--erasure-coding", "--no-erasure-coding"], ids=["stripes", "copies"])
 def layout_flag(request):
-    """Runs a test with each layout. Other tests use the default."""
+    """Runs a test with each layout. Other tests use the default, stripes."""
     return request.param

@@ -60,6 +60,22 @@ def test_layouts_deduplicate_against_each_other():
     assert growths["striped-again"] < 0.2
 
 
+def test_stripes_begin_when_a_fourth_node_joins(start_cluster):
+    cluster = start_cluster("--nodes", 3)
+    contents = os.urandom(SIZE)
+    assert write_disk(cluster, "replicated", contents) > 3
+    cluster.run("cluster", "up", "--nodes", 4)
+    cluster.start()
+    names = (f"disk{index}" for index in itertools.count())
+
+    def try_write_stripe():
+        write_disk(cluster, next(names), os.urandom(MEBIBYTE))
+        return cluster.sum_metric("varve_store_striped_blocks_total") > 0
+
+    wait_until(try_write_stripe, "stripes began")
+    assert read_export(cluster.nodes[4].address, "replicated") == contents
+
+
 def test_stripes_are_narrowed_after_a_removal_and_survive_two_more_losses(start_cluster):
     cluster = start_cluster("--erasure-coding")
     contents = os.urandom(SIZE)

@@ -55,9 +55,9 @@ def assert_history_is_complete(cluster, address, name, writer):
 
 
 @pytest.mark.parametrize("is_paced", [True, False])
-def test_full_cluster_refuses_writes_and_keeps_history(start_cluster, is_paced):
+def test_full_cluster_refuses_writes_and_keeps_history(start_cluster, layout_flag, is_paced):
     """Unless is_paced, writes outrun the fold, and their backlog must still fit."""
-    cluster = start_cluster("--node-capacity", NODE_CAPACITY)
+    cluster = start_cluster(layout_flag, "--node-capacity", NODE_CAPACITY)
     address = cluster.start_gateway()
     kept, filler = (UniqueWriter(cluster, address, name) for name in ("kept", "filler"))
     for _ in range(2 * WRITES_PER_PASS):
@@ -99,8 +99,8 @@ def test_full_cluster_refuses_writes_and_keeps_history(start_cluster, is_paced):
     cluster.wait_until_healthy()
 
 
-def test_guest_frees_a_full_cluster_by_trimming(start_cluster):
-    cluster = start_cluster("--node-capacity", NODE_CAPACITY, "--retention", "2s")
+def test_guest_frees_a_full_cluster_by_trimming(start_cluster, layout_flag):
+    cluster = start_cluster(layout_flag, "--node-capacity", NODE_CAPACITY, "--retention", "2s")
     cluster.create_disk("filler", 2 * UNIQUE_CAPACITY // MEBIBYTE * MEBIBYTE)
     client = NbdClient(cluster.start_gateway(), "filler")
 

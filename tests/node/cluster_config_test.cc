@@ -51,6 +51,13 @@ TEST(ClusterConfigTest, ReadsWhatItWrites) {
   EXPECT_TRUE(parse_cluster_config(text, file_path) == Result<ClusterConfig>(config)) << text;
 }
 
+TEST(ClusterConfigTest, NewClusterHasStripesAndAFileWithoutTheKeyKeepsCopies) {
+  EXPECT_THAT(format_cluster_config(ClusterConfig()), HasSubstr("erasure_coding = true"));
+  const ClusterConfig config = *parse_cluster_config(sample_text, file_path);
+  EXPECT_FALSE(config.has_erasure_coding);
+  EXPECT_THAT(format_cluster_config(config), testing::Not(HasSubstr("erasure_coding")));
+}
+
 TEST(ClusterConfigTest, ReadsFilesSavedOnWindows) {
   const Result<ClusterConfig> expected = parse_cluster_config(sample_text, file_path);
   EXPECT_TRUE(parse_variant("\n", "\r\n") == expected);

@@ -84,6 +84,8 @@ Stripes became the default before their fault runs had all passed. Two then fail
 [its scrub](../../testing/measurements/fault-runs-with-stripes.md#the-final-code). Both seeds pass now, but later runs failed their scrub or were undecided, so **the default is three copies again**. Revert that commit once they pass. Another argument for copies is the
 [duration of a cycle](../../gc/measurements/collection-with-stripes.md#copies-per-write) under uniformly random overwrites.
 
+**Stripes are the default again,** since [drop lists](drop-lists.md) collect them during outages and repair no longer fills a cluster.
+
 ## What an upgraded cluster gets
 
 | option | verdict |

@@ -18,7 +18,7 @@ void add_erasure_coding_flag(CLI::App& app, auto& has_erasure_coding) {
   app.add_flag_function(
       "--erasure-coding,!--no-erasure-coding",
       [&](int64_t count) { has_erasure_coding = count > 0; },
-      "Store new blocks in erasure-coded stripes instead of three copies");
+      "Store new blocks in stripes (the default of a new cluster), or as three copies");
 }
 
 constexpr uint64_t min_node_capacity_bytes = 16 * mebibyte;
