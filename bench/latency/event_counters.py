@@ -18,6 +18,11 @@ def count_wakeups(pid: int) -> int:
     return count
 
 
+def count_read_bytes(pid: int) -> int:
+    """The bytes that the process has read from devices, which other programs do not affect."""
+    return int(re.findall(r"(?m)^read_bytes:\s*(\d+)", Path(f"/proc/{pid}/io").read_text())[0])
+
+
 def count_data_segments() -> int:
     """Over the whole network namespace. On loopback, a send of under 64 KiB is one segment."""
     names, values = (line.split() for line in Path("/proc/net/netstat").read_text().splitlines()
@@ -38,7 +43,8 @@ def count_device_requests(directory: Path) -> dict[str, int]:
 def read_event_counters(pids_by_group: dict[str, list[int]], directory: Path,
                         copy_counts_directory: Path | None) -> dict[str, int]:
     """copy_counts_directory is that of bench/copy_counter, if the processes have loaded it."""
-    counters = {"sends": count_data_segments(), **count_device_requests(directory)}
+    counters = {"sends": count_data_segments(), **count_device_requests(directory),
+                "node_device_read_bytes": sum(map(count_read_bytes, pids_by_group["node"]))}
     for group, pids in pids_by_group.items():
         counters[f"{group}_wakeups"] = sum(map(count_wakeups, pids))
         if copy_counts_directory:

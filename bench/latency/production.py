@@ -14,6 +14,7 @@ from typing import Any
 
 from comparison.report import Metrics, Results
 from latency.aged import DISK_SIZE, compute_disk_count, measure_aging, measure_repair
+from latency.aged_scan import measure_aged_scan
 from latency.bench_metrics import summarize_report
 from latency.cpu_sampler import SAMPLE_INTERVAL_SECONDS, CpuSampler
 from latency.event_counters import read_event_counters
@@ -64,6 +65,7 @@ SCENARIOS = {
     "cold-metadata-32": Scenario(f"{COLD_READS} --fill-size 1G --queue-depth 32",
                                  cache_size="2MiB"),
     "sequential-reads": Scenario(f"--workload sequential {COLD_READS} --fill-size 256M"),
+    "aged-scan": Scenario("", cache_size="64MiB"),
     "sequential-writes": Scenario("--workload sequential --disk-size 100G --read-percent 0 "
                                   "--data compressible --rate 400", cache_size=None),
     "aged": Scenario(AGED, is_aged=True),
@@ -73,6 +75,8 @@ SCENARIOS = {
 
 def measure_scenario(cluster: Cluster, arguments: argparse.Namespace, name: str,
                      scenario: Scenario, scratch_directory: Path) -> Metrics:
+    if name == "aged-scan":
+        return measure_aged_scan(cluster)
     socket_paths = [cluster.directory / f"{index}.sock" for index in range(scenario.gateway_count)]
     # Both systems get the same load generator. It needs a node's credentials for etcd's metrics.
     client = Cluster(arguments.load_generator or arguments.binary,
