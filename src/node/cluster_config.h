@@ -63,7 +63,7 @@ struct ClusterConfig {
   Duration lost_after = 5min;
   Duration gc_interval = 6h;  // An upper bound. Zero disables automatic collection.
   Duration max_fold_delay = 10s;
-  uint64_t cache_bytes = gibibyte;
+  std::optional<uint64_t> cache_bytes{};  // By default it follows the memory of each node.
   uint64_t max_nbd_connection_count = 16384;
 
   bool is_local() const { return local_base_port != 0; }

@@ -19,6 +19,10 @@ struct SizeField {
   uint64_t& bytes;
 };
 
+struct OptionalSizeField {
+  std::optional<uint64_t>& bytes;
+};
+
 bool has_shell_prefix(std::string_view path) {
   return path.starts_with('~') || path.starts_with('$');
 }
@@ -38,7 +42,7 @@ void visit_cluster_keys(ClusterConfig& config, auto& visitor) {
   visitor.visit_key("lost_after", config.lost_after);
   visitor.visit_key("gc_interval", config.gc_interval);
   visitor.visit_key("max_fold_delay", config.max_fold_delay);
-  visitor.visit_key("cache_size", SizeField{config.cache_bytes});
+  visitor.visit_key("cache_size", OptionalSizeField{config.cache_bytes});
   visitor.visit_key("max_nbd_connections", config.max_nbd_connection_count);
 }
 
@@ -126,6 +130,9 @@ class TableReader {
     VARVE_ASSIGN_OR_RETURN(field.bytes, parse_size(value.as_string()->get()));
     return {};
   }
+  static Status read_value(const toml::node& value, OptionalSizeField field) {
+    return read_value(value, SizeField{field.bytes.emplace()});
+  }
   Status read_value(const toml::node& value, Path& field) const {
     std::string text;
     VARVE_RETURN_IF_ERROR(read_value(value, text));
@@ -194,6 +201,9 @@ class TableWriter {
   static std::string format_value(SizeField size) {
     if (size.bytes == 0 || size.bytes % mebibyte != 0) return format_value(size.bytes);
     return format_value(fmt::format("{}MiB", size.bytes / mebibyte));
+  }
+  static std::string format_value(OptionalSizeField size) {
+    return size.bytes ? format_value(SizeField{*size.bytes}) : "0";
   }
   std::string format_value(const Path& path) const {
     const Path relative_path = path.lexically_relative(directory_);

@@ -1,5 +1,6 @@
 #include "node/configured_options.h"
 
+#include "node/cache_sizes.h"
 #include "node/data_directory.h"
 #include "node/process_restart.h"
 
@@ -26,18 +27,17 @@ meta::NodeRecord make_node_record(const NodeConfig& node, uint64_t capacity_byte
 
 }  // namespace
 
-Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeConfig& node) {
+Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeConfig& node,
+                                      uint32_t server_thread_count) {
   VARVE_ASSIGN_OR_RETURN(const uint64_t capacity_bytes, measure_capacity(node));
+  const CacheSizes caches =
+      compute_cache_sizes(config.cache_bytes, measure_memory_bytes(), server_thread_count);
   NodeOptions options{.cluster_id = config.cluster_id,
                       .record = make_node_record(node, capacity_bytes),
-                      .object_cache_bytes = config.cache_bytes};
-  // The caches of pages follow a small cache_size.
-  uint64_t& index_cache_bytes = options.store.local_store.index_cache_bytes;
-  index_cache_bytes = 2 * std::min(index_cache_bytes / 2, config.cache_bytes);
-  options.disk.history_cache_bytes =
-      std::min(options.disk.history_cache_bytes, config.cache_bytes / 2);
-  options.control.history_cache_bytes =
-      std::min(options.control.history_cache_bytes, config.cache_bytes / 2);
+                      .object_cache_bytes = caches.object_bytes};
+  options.store.local_store.index_cache_bytes = caches.index_bytes;
+  options.disk.history_cache_bytes = caches.map_bytes_per_server_thread;
+  options.control.history_cache_bytes = caches.control_map_bytes;
   options.log.directory = node.get_log_directory();
   VARVE_ASSIGN_OR_RETURN(const uint64_t log_limit_bytes, measure_log_capacity_limit(node));
   options.log.capacity_bytes =

@@ -6,6 +6,7 @@
 namespace varve::node {
 
 // Derives the options of every layer from cluster.toml and the size of the node's file systems.
-Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeConfig& node);
+Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeConfig& node,
+                                      uint32_t server_thread_count);
 
 }  // namespace varve::node

@@ -93,7 +93,9 @@ class NodeProcess {
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_RETURN_IF_ERROR(probe_required_devices());
-    VARVE_ASSIGN_OR_RETURN(NodeOptions options, make_node_options(config_, node_));
+    VARVE_ASSIGN_OR_RETURN(
+        NodeOptions options,
+        make_node_options(config_, node_, choose_server_thread_count(config_, node_)));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_empty_store(options.store.local_store)));
     options.store.has_excluded_device = !device_faults.empty();
     options.excluded_device_faults = std::move(device_faults);
