@@ -125,7 +125,7 @@ const std::vector<IndexEntry>* IndexRun::find_cached_page(uint32_t page_index) {
   // Reordering costs two cache misses, and matters only once eviction is near.
   if (cache_.page_count > cache_.max_page_count / 2) {
     page.unlink();
-    cache_.pages.push_back(page);
+    cache_.get_order(page).push_back(page);
   }
   return &page.entries;
 }
@@ -137,10 +137,21 @@ void IndexRun::cache_page(uint32_t page_index, std::vector<IndexEntry> entries) 
   page.run = this;
   page.page_index = page_index;
   page.entries = std::move(entries);
-  cache_.pages.push_back(page);
+  page.is_pinned = std::ranges::any_of(page.entries, is_fragment_key, &IndexEntry::hash);
+  pinned_page_count_ += page.is_pinned ? 1 : 0;
+  cache_.pinned_page_count += page.is_pinned ? 1 : 0;
+  cache_.get_order(page).push_back(page);
   if (++cache_.page_count <= cache_.max_page_count) return;
-  const uint32_t victim_index = cache_.pages.front().page_index;
-  cache_.pages.front().run->cached_pages_.erase(victim_index);
+  const bool has_excess_pins = 4 * cache_.pinned_page_count > 3 * cache_.max_page_count;
+  const IndexPageCache::Page& victim =
+      (has_excess_pins ? cache_.pinned_pages : cache_.pages).front();
+  victim.run->evict_page(victim.page_index);
+}
+
+void IndexRun::evict_page(uint32_t page_index) {
+  const uint64_t pin_count = cached_pages_.extract(page_index).mapped().is_pinned ? 1 : 0;
+  pinned_page_count_ -= pin_count;
+  cache_.pinned_page_count -= pin_count;
   --cache_.page_count;
 }
 

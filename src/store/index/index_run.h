@@ -13,16 +13,22 @@ class IndexRun;
 using IndexRuns = std::vector<std::shared_ptr<IndexRun>>;
 
 // The least-recently-used order of the pages that all runs cache. It must outlive the runs.
+// Every read of a stripe needs the entry of its fragment, so the pages that have one are pinned:
+// they are evicted only while they take over three quarters of the cache.
 struct IndexPageCache {
   struct Page : ListHook {
     IndexRun* run = nullptr;
     uint32_t page_index = 0;
+    bool is_pinned = false;
     std::vector<IndexEntry> entries;
   };
 
+  IntrusiveList<Page>& get_order(const Page& page) { return page.is_pinned ? pinned_pages : pages; }
+
   uint64_t max_page_count = 0;
   uint64_t page_count = 0;
-  IntrusiveList<Page> pages;
+  uint64_t pinned_page_count = 0;
+  IntrusiveList<Page> pages, pinned_pages;
 };
 
 // The pages [first, end).
@@ -48,7 +54,10 @@ class IndexRun {
         file_(std::move(file)),
         filter_(std::move(filter)) {}
   IndexRun(const IndexRun&) = delete;
-  ~IndexRun() { cache_.page_count -= cached_pages_.size(); }
+  ~IndexRun() {
+    cache_.page_count -= cached_pages_.size();
+    cache_.pinned_page_count -= pinned_page_count_;
+  }
 
   const RunInfo& get_info() const { return info_; }
   const BloomFilter& get_filter() const { return filter_; }
@@ -88,6 +97,7 @@ class IndexRun {
   }
   MutableByteSpan get_fence_bytes() { return std::as_writable_bytes(std::span(fence_keys_)); }
   Task<uint32_t> compute_summary_checksum();
+  void evict_page(uint32_t page_index);
   void observe_page(uint32_t page_index, std::span<const IndexEntry> entries);
 
   IndexPageCache& cache_;
@@ -102,6 +112,7 @@ class IndexRun {
   uint32_t observed_page_count_ = 0;
   std::vector<bool> is_page_observed_;
   absl::node_hash_map<uint32_t, IndexPageCache::Page> cached_pages_;
+  uint64_t pinned_page_count_ = 0;
   absl::flat_hash_set<uint32_t> read_group_indexes_;
 };
 

@@ -38,8 +38,11 @@ PackReader::PackReader(const LocalStoreOptions& options, StoreFiles& files, Pack
 std::shared_ptr<File> PackReader::find_open_file(PackId pack_id) {
   const auto iterator = open_files_.find(pack_id);
   if (iterator == open_files_.end()) return nullptr;
-  iterator->second.unlink();
-  use_order_.push_back(iterator->second);
+  // Reordering costs two cache misses, and matters only once eviction is near.
+  if (!iterator->second.is_linked() || open_files_.size() > options_.max_open_pack_count / 2) {
+    iterator->second.unlink();
+    use_order_.push_back(iterator->second);
+  }
   return iterator->second.file;
 }
 
@@ -100,7 +103,10 @@ Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry>
                                     Verification verification, Objects& objects) {
   std::optional<Semaphore::Permit> slot = device_slots_.try_acquire(1);
   if (!slot) slot = co_await device_slots_.acquire(1);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_pack(range.pack_id));
+  std::shared_ptr<File> file = find_open_file(range.pack_id);
+  if (file == nullptr) {
+    VARVE_CO_ASSIGN_OR_RETURN(file, co_await open_pack(range.pack_id));
+  }
   Result<Buffer> bytes = Buffer();
   if (file) bytes = co_await read_with_retries(*file, range.offset, range.end - range.offset);
   for (const size_t index : range.entry_indexes) {
@@ -169,9 +175,12 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
     }
     const DeviceScheduler::Permit permit =
         co_await device_.acquire(priority, priority == Priority::repair ? record_bytes : 0);
-    VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
-        count, permit ? max_yielding_read_count : max_concurrent_read_count,
-        [&](size_t index) { return read_range(rest[index], entries, verification, objects); }));
+    const auto read_one = [&](size_t index) {
+      return read_range(rest[index], entries, verification, objects);
+    };
+    const size_t concurrency = permit ? max_yielding_read_count : max_concurrent_read_count;
+    auto reads = count == 1 ? read_one(0) : for_each_concurrently(count, concurrency, read_one);
+    VARVE_CO_RETURN_IF_ERROR(co_await reads);
     rest = rest.subspan(count);
   }
   if (verification == Verification::hash) co_await remove_wrong_contents(entries, objects);

@@ -54,6 +54,27 @@ class LocatorRecordTest : public testing::Test, public LocalStoreHarness {
   std::vector<EncodedObject> locators_;
 };
 
+TEST_F(LocatorRecordTest, LookupsOfLocatorsDoNotEvictTheIndexPageOfAFragment) {
+  const std::vector fragments{
+      create_record(encode_fragment_key({{1, 5, 2}, 0}), Buffer::allocate_zeroed(100))};
+  ASSERT_OK(run(store->put(fragments, ObjectClass::block, epoch)));
+  const std::vector<EncodedObject> newer_locators = create_locators(2);
+  ASSERT_OK(run(store->put(newer_locators, ObjectClass::block, epoch)));
+  simulator.run_for(10s);
+  disk.get_options().latency = {1ms, 1ms};
+  ASSERT_OK(restart_after_power_loss());
+  const auto count_page_reads = [&](std::span<const EncodedObject> records) {
+    const Duration start_time = simulator.get_time();
+    for (const EncodedObject& record : records) {
+      EXPECT_TRUE(run(store->contains({record.hash})).value().front());
+    }
+    return (simulator.get_time() - start_time) / 1ms;
+  };
+  EXPECT_GT(count_page_reads(fragments), 0);
+  EXPECT_GT(count_page_reads(std::span(newer_locators).first(100)), 50);
+  EXPECT_EQ(count_page_reads(fragments), 0);
+}
+
 TEST_F(LocatorRecordTest, SurvivesAPowerLossAScrubAndACompaction) {
   EXPECT_LT(store->get_usage().stored_bytes, 25 * locator_count);
   ASSERT_OK(restart_after_power_loss());
