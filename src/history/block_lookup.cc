@@ -50,7 +50,8 @@ BlockLookup::LeafRange BlockLookup::find_leaf(const PageTree& tree, uint64_t add
   return {};
 }
 
-Result<bool> BlockLookup::try_read_hash(const LeafRange& range, uint64_t hash_index, Hash& hash) {
+Result<bool> BlockLookup::try_read_hash(const LeafRange& range, uint64_t hash_index,
+                                        size_t result_index) {
   const LayerLeaf& leaf = *range.leaf;
   const size_t page_index = hash_index / leaf.hashes_per_page;
   const Hash* page_name = &leaf.hash_pages[page_index];
@@ -66,7 +67,12 @@ Result<bool> BlockLookup::try_read_hash(const LeafRange& range, uint64_t hash_in
     }
   }
   if (last_hash_page_ == nullptr) return false;
-  hash = last_hash_page_->hashes[hash_index - page_index * leaf.hashes_per_page];
+  const size_t position = hash_index - page_index * leaf.hashes_per_page;
+  results_[result_index] = last_hash_page_->hashes[position];
+  if (last_hash_page_->has_hints()) {
+    hints_.resize(results_.size());
+    hints_[result_index] = last_hash_page_->get_hint(position);
+  }
   return true;
 }
 
@@ -89,9 +95,9 @@ Status BlockLookup::search_layer(const PageTree& tree, Queries& deferred) {
       continue;
     }
     if (!query.is_deferred && !cursor->get_extent().is_zero) {
-      VARVE_ASSIGN_OR_RETURN(const bool is_read,
-                             try_read_hash(range, cursor->get_hash_index(query.address),
-                                           results_[query.result_index]));
+      VARVE_ASSIGN_OR_RETURN(
+          const bool is_read,
+          try_read_hash(range, cursor->get_hash_index(query.address), query.result_index));
       query.is_deferred = !is_read;
     }
     if (query.is_deferred) deferred.push_back(query);

@@ -27,6 +27,8 @@ class BlockLookup {
   bool try_run_cached();
   // Valid after try_run_cached has returned true.
   std::span<const Hash> get_hashes() const { return results_; }
+  // After run, returns no hint or one per block.
+  std::vector<store::LocationHint> take_hints() { return std::move(hints_); }
   const std::vector<LayerReference>& get_layers() const { return stack_->layers; }
   // True if a leaf, or a page above it, was not cached.
   bool has_missed_leaf() const { return has_missed_leaf_; }
@@ -52,7 +54,7 @@ class BlockLookup {
   Status search_layer(const PageTree& tree, Queries& deferred);
   Status search_layers(Queries& deferred);
   LeafRange find_leaf(const PageTree& tree, uint64_t address);
-  Result<bool> try_read_hash(const LeafRange& range, uint64_t hash_index, Hash& hash);
+  Result<bool> try_read_hash(const LeafRange& range, uint64_t hash_index, size_t result_index);
   template <typename T>
   const T* find_or_request(const Hash& hash);
 
@@ -62,6 +64,7 @@ class BlockLookup {
   bool has_missed_leaf_ = false;
   Queries unresolved_;
   std::vector<Hash> results_;
+  std::vector<store::LocationHint> hints_;
   std::vector<PageRequest> missing_pages_;
   // The hash page that was last searched for in this pass.
   const Hash* last_hash_page_name_ = nullptr;

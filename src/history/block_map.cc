@@ -23,6 +23,12 @@ void append_run(std::vector<BlockRun>& runs, uint64_t block_count, bool is_zero)
 
 Task<Result<std::vector<Hash>>> BlockMap::get_hashes(uint64_t first_block,
                                                      uint64_t block_count) const {
+  VARVE_CO_ASSIGN_OR_RETURN(auto references, co_await get_references(first_block, block_count));
+  co_return std::move(references.hashes);
+}
+
+Task<Result<store::BlockReferences>> BlockMap::get_references(uint64_t first_block,
+                                                              uint64_t block_count) const {
   const bool is_sequential =
       std::exchange(next_sequential_block_, first_block + block_count) == first_block;
   BlockLookup lookup(context_, stack_, block_count, is_sequential);
@@ -32,7 +38,8 @@ Task<Result<std::vector<Hash>>> BlockMap::get_hashes(uint64_t first_block,
   Result<std::vector<Hash>> hashes = co_await lookup.run();
   if (!is_sequential && lookup.has_missed_leaf())
     preloader->record_miss(context, lookup.get_layers());
-  co_return hashes;
+  VARVE_CO_RETURN_IF_ERROR(hashes.status());
+  co_return store::BlockReferences{*std::move(hashes), lookup.take_hints()};
 }
 
 std::optional<Hash> BlockMap::find_cached_hash(uint64_t block) const {

@@ -28,6 +28,9 @@ class BlockMap {
   uint64_t get_size_bytes() const { return stack_->size_bytes; }
   // Returns one Hash per block; the zero Hash for an all-zero block.
   Task<Result<std::vector<Hash>>> get_hashes(uint64_t first_block, uint64_t block_count) const;
+  // Like get_hashes, with the location hints that the map has.
+  Task<Result<store::BlockReferences>> get_references(uint64_t first_block,
+                                                      uint64_t block_count) const;
   // Returns the Hash of one block if that takes no I/O.
   std::optional<Hash> find_cached_hash(uint64_t block) const;
   // Like get_hashes, for scattered addresses, in ascending order.

@@ -163,8 +163,9 @@ class UpdateBuilder {
     Interval next;
     next.start = head_.get_last_position();
     next.last_uptime = head_.open_interval.last_uptime;
-    VARVE_CO_ASSIGN_OR_RETURN(next.checkpoint,
-                              co_await flush_overlay(context_, std::move(update_.stack), writer_));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        next.checkpoint,
+        co_await flush_overlay(context_, std::move(update_.stack), writer_, HintMode::locate));
     update_.stack = MapStack::from_checkpoint(next.checkpoint);
     closed_intervals_.push_back(std::exchange(head_.open_interval, std::move(next)));
     head_.open_update_count = 0;

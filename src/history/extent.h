@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <vector>
 
-#include "base/hash.h"
+#include "store/location_hint.h"
 
 namespace varve::history {
 
@@ -16,6 +16,7 @@ struct Extent {
     part.first_block = std::max(first, first_block);
     part.end_block = std::min(end, end_block);
     if (hashes != nullptr) part.hashes += part.first_block - first_block;
+    if (hints != nullptr) part.hints += part.first_block - first_block;
     return part;
   }
 
@@ -26,6 +27,8 @@ struct Extent {
   // Where extents overlap, the one with the lowest source_index is visible.
   uint32_t source_index = 0;
   bool is_zero = false;
+  // Like hashes, but also null if the source has none.
+  const store::LocationHint* hints = nullptr;
 };
 
 // Returns the visible parts of extents, which are sorted by first_block, in ascending order.

@@ -35,14 +35,4 @@ Status LayerLeaf::validate_hash_count(size_t page_index, size_t hash_count) cons
                            fmt::format("hash_count={}, expected {}", hash_count, expected_count));
 }
 
-Result<HashPage> HashPage::decode(ByteSpan bytes) {
-  if (bytes.empty() || bytes.size() % sizeof(Hash) != 0) {
-    return make_format_error(kind, fmt::format("size={}", bytes.size()));
-  }
-  HashPage page;
-  page.hashes.resize(bytes.size() / sizeof(Hash));
-  std::memcpy(page.hashes.data(), bytes.data(), bytes.size());
-  return page;
-}
-
 }  // namespace varve::history

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "history/extent_list.h"
-#include "history/page_cache.h"
+#include "history/hash_page.h"
 
 // The two lowest levels of a layer. Addresses are kept apart from hashes, so that a look-up which
 // misses a layer, and any query about allocation, reads a sixteenth of its bytes.
@@ -23,16 +23,6 @@ struct LayerLeaf : Page {
   ExtentList extents;
   uint64_t hashes_per_page = 0;
   std::vector<Hash> hash_pages;
-};
-
-// The hashes of consecutive stored blocks of a leaf. The leaf's version defines its format.
-struct HashPage : Page {
-  static constexpr ObjectKind kind = ObjectKind::hash_page;
-
-  static Result<HashPage> decode(ByteSpan bytes);
-  size_t get_memory_size() const override { return hashes.capacity() * sizeof(Hash); }
-
-  std::vector<Hash> hashes;
 };
 
 }  // namespace varve::history

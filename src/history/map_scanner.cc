@@ -25,9 +25,16 @@ MapScanner::MapScanner(HistoryContext& context, const MapStack& stack, ScanMode 
 
 Status MapScanner::decode_hashes(const LoadedLeaf& leaf, Source& source) {
   source.leaf_hashes.clear();
+  source.leaf_hints.clear();
   for (size_t index = 0; index < leaf.hash_pages.size(); ++index) {
     VARVE_ASSIGN_OR_RETURN(const HashPage page, HashPage::decode(leaf.hash_pages[index]));
     VARVE_RETURN_IF_ERROR(leaf.page->validate_hash_count(index, page.hashes.size()));
+    if (page.has_hints()) {
+      source.leaf_hints.resize(leaf.page->extents.get_stored_block_count());
+      for (size_t position = 0; position < page.hashes.size(); ++position) {
+        source.leaf_hints[source.leaf_hashes.size() + position] = page.get_hint(position);
+      }
+    }
     source.leaf_hashes.insert(source.leaf_hashes.end(), page.hashes.begin(), page.hashes.end());
   }
   source.hashes = source.leaf_hashes.data();
@@ -109,7 +116,9 @@ void MapScanner::append_source_extents(uint32_t source_index, uint64_t batch_end
     Extent& extent = extents.emplace_back(cursor.get_extent().clip(position_, batch_end));
     extent.source_index = source_index;
     if (source.hashes != nullptr && !extent.is_zero) {
-      extent.hashes = source.hashes + cursor.get_hash_index(extent.first_block);
+      const uint64_t hash_index = cursor.get_hash_index(extent.first_block);
+      extent.hashes = source.hashes + hash_index;
+      if (!source.leaf_hints.empty()) extent.hints = &source.leaf_hints[hash_index];
     }
     if (cursor.get_extent().end_block > batch_end) break;
   }

@@ -38,6 +38,7 @@ class MapScanner {
     std::shared_ptr<const void> owner;  // Of the list under cursor.
     std::optional<ExtentCursor> cursor;
     std::vector<Hash> leaf_hashes;
+    std::vector<store::LocationHint> leaf_hints;  // Empty, or one per element of leaf_hashes.
     const Hash* hashes = nullptr;
     uint64_t loaded_end_block = 0;        // cursor covers the source's extents before this address.
     std::vector<LoadedLeaf> next_leaves;  // In descending address order.

@@ -8,8 +8,9 @@ constexpr uint16_t object_magic = 0x4856;  // "VH".
 constexpr uint8_t format_version = 1;
 
 std::string_view get_kind_name(ObjectKind kind) {
-  constexpr std::string_view names[] = {"disk head",  "interval",  "chunk", "tree page",
-                                        "layer leaf", "hash page", "",      "paged chunk"};
+  constexpr std::string_view names[] = {"disk head", "interval",    "chunk",
+                                        "tree page", "layer leaf",  "hash page",
+                                        "",          "paged chunk", "hinted hash page"};
   return names[static_cast<size_t>(kind) - 1];
 }
 

@@ -17,6 +17,7 @@ enum class ObjectKind : uint8_t {
   layer_leaf = 5,
   hash_page = 6,
   paged_chunk = 8,  // Not 7, which differs from chunk in one bit.
+  hinted_hash_page = 9,
 };
 
 // Bounds disk sizes and byte ranges, so that sums of two never overflow.

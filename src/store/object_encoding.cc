@@ -76,6 +76,30 @@ std::vector<Result<Buffer>> decode_objects(std::span<const EncodedObject> object
   return results;
 }
 
+std::vector<Buffer> decode_blocks(std::span<const EncodedObject> blocks) {
+  const auto is_compressed = [](const EncodedObject& block) {
+    return !block.bytes.empty() && block.bytes.size() < block_size;
+  };
+  const Buffer storage =
+      Buffer::allocate(std::ranges::count_if(blocks, is_compressed) * block_size);
+  size_t offset = 0;
+  std::vector<Buffer> contents;
+  contents.reserve(blocks.size());
+  for (const EncodedObject& block : blocks) {
+    if (!is_compressed(block)) {
+      contents.push_back(block.bytes);
+      continue;
+    }
+    contents.push_back(storage.slice(std::exchange(offset, offset + block_size), block_size));
+    if (!decompress_bytes(block.bytes, contents.back().get_span())) contents.back() = {};
+  }
+  const std::vector<Hash> hashes = compute_buffer_hashes(contents);
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (hashes[index] != blocks[index].hash) contents[index] = {};
+  }
+  return contents;
+}
+
 std::vector<bool> verify_hashes(std::span<const EncodedObject> objects) {
   const auto is_object = [](const EncodedObject& record) {
     return !is_fragment_key(record.hash) && record.size != 0;

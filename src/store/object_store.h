@@ -9,6 +9,7 @@
 #include "base/priority.h"
 #include "base/units.h"
 #include "runtime/task.h"
+#include "store/location_hint.h"
 
 namespace varve::store {
 
@@ -72,16 +73,29 @@ class ObjectStore {
   // kNotFound if every node that is not removed lacks an object, and otherwise kUnavailable.
   virtual Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                                      CachePolicy cache_policy) = 0;
-  // Loads the objects into the cache.
-  virtual Task<Status> prefetch(std::vector<Hash> hashes) {
-    co_return (co_await get_many(std::move(hashes), CachePolicy::prefetch)).status();
+  // For a guest's read. Fills each empty element of contents with the block of the same index,
+  // which can be a slice of a larger allocation.
+  virtual Task<Status> read_blocks(const BlockReferences& blocks, std::span<Buffer> contents) {
+    return get_missing(blocks.hashes, contents, CachePolicy::retain);
+  }
+  // Loads the blocks into the cache.
+  virtual Task<Status> prefetch(BlockReferences blocks) {
+    co_return (co_await get_many(std::move(blocks.hashes), CachePolicy::prefetch)).status();
   }
   // For a fast sequential reader. Returns the verified blocks without caching them, or else
   // prefetches them and returns none: if others read them too, or if too many are reserved.
-  virtual Task<Result<ScannedBlocks>> scan(std::vector<Hash> hashes) {
+  virtual Task<Result<ScannedBlocks>> scan(BlockReferences blocks) {
     VARVE_CO_ASSIGN_OR_RETURN(auto contents,
-                              co_await get_many(std::move(hashes), CachePolicy::scan));
+                              co_await get_many(std::move(blocks.hashes), CachePolicy::scan));
     co_return ScannedBlocks{.contents = std::move(contents)};
+  }
+  // Sets the elements of hints for which this node has cached a locator. Neither this nor
+  // locate_blocks yields a hint before the cluster's version allows maps to store them.
+  virtual void find_cached_locations(std::span<const Hash> /*hashes*/,
+                                     std::span<LocationHint> /*hints*/) {}
+  // Returns no hint, or one per hash. It finds only long runs of blocks that were put together.
+  virtual Task<Result<std::vector<LocationHint>>> locate_blocks(std::vector<Hash> /*hashes*/) {
+    co_return std::vector<LocationHint>();
   }
   // Returns the contents if that takes no I/O.
   virtual std::optional<Buffer> find_cached(const Hash& hash) = 0;

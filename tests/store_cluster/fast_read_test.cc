@@ -34,7 +34,7 @@ class FastReadTest : public testing::Test {
   }
   void scan_objects() {
     const std::vector<Hash> hashes = collect_hashes(objects_);
-    const auto blocks = cluster_.run(server_.call(run_with_timeout(1s, client_.scan(hashes))));
+    const auto blocks = cluster_.run(server_.call(run_with_timeout(1s, client_.scan({hashes}))));
     ASSERT_OK(blocks.status());
     EXPECT_EQ(collect_hashes(encode_objects(blocks->contents)), hashes);
   }

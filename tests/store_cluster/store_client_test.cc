@@ -213,10 +213,10 @@ TEST(StoreClientTest, PrefetchBySiblingFillsTheCacheAndReportsErrors) {
   ClientPair clients(cluster, mebibyte);
   clients.first->add_sibling(clients.second);
   const auto objects = cluster.create_objects(100);
-  EXPECT_EQ(cluster.call(clients.first->prefetch(collect_hashes(objects))).code(),
+  EXPECT_EQ(cluster.call(clients.first->prefetch({collect_hashes(objects)})).code(),
             StatusCode::kNotFound);
   ASSERT_OK(cluster.put(objects));
-  ASSERT_OK(cluster.call(clients.first->prefetch(collect_hashes(objects))));
+  ASSERT_OK(cluster.call(clients.first->prefetch({collect_hashes(objects)})));
   for (const EncodedObject& object : objects) {
     EXPECT_TRUE(clients.first->find_cached(object.hash).has_value());
   }

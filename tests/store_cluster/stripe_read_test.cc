@@ -40,7 +40,8 @@ class StripeReadTest : public testing::Test {
   }
   void scan_blocks(Duration timeout) {
     const std::vector<Hash> hashes = collect_hashes(blocks_);
-    const auto scan = cluster_.run(server_->call(run_with_timeout(timeout, client_->scan(hashes))));
+    const auto scan =
+        cluster_.run(server_->call(run_with_timeout(timeout, client_->scan({hashes}))));
     ASSERT_OK(scan.status());
     EXPECT_EQ(collect_hashes(encode_objects(scan->contents)), hashes);
   }

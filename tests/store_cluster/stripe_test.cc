@@ -181,7 +181,7 @@ TEST(StripeTest, ScanReadsStripesAndReplicasAlsoWithAPausedHolder) {
     blocks.insert(blocks.begin() + 100, replicated.begin(), replicated.end());
     if (is_paused) cluster.get_store_host(cluster.get_members(blocks[0])[1]).pause();
     const auto scanned =
-        cluster.call(run_with_timeout(1s, cluster.get_client().scan(collect_hashes(blocks))));
+        cluster.call(run_with_timeout(1s, cluster.get_client().scan({collect_hashes(blocks)})));
     ASSERT_OK(scanned);
     EXPECT_EQ(collect_hashes(encode_objects(scanned->contents)), collect_hashes(blocks));
     EXPECT_TRUE(is_paused || count_lookups(cluster) < 50);

@@ -19,22 +19,26 @@ void visit_parts(ByteRange range, const std::vector<Patch>& patches, GapVisitor 
   if (offset < range.end) visit_gap(ByteRange{offset, range.end});
 }
 
-// Returns a hash for each block of each gap and of each patch that has hashes, in address order.
-// map_hashes covers range, unless there is no gap.
-std::vector<Hash> list_needed_hashes(ByteRange range, const std::vector<Hash>& map_hashes,
-                                     const std::vector<Patch>& patches) {
-  std::vector<Hash> hashes;
+// Returns each block of each gap and of each patch that has hashes, in address order. mapped_blocks
+// covers range, unless there is no gap.
+store::BlockReferences list_needed_blocks(ByteRange range,
+                                          const store::BlockReferences& mapped_blocks,
+                                          const std::vector<Patch>& patches) {
+  store::BlockReferences blocks;
+  const bool has_hints = !mapped_blocks.hints.empty();
   const auto add_gap = [&](ByteRange gap) {
     for (uint64_t block = gap.get_first_block(); block < gap.get_end_block(); ++block) {
-      hashes.push_back(map_hashes[block - range.get_first_block()]);
+      blocks.hashes.push_back(mapped_blocks.hashes[block - range.get_first_block()]);
+      if (has_hints) blocks.hints.push_back(mapped_blocks.hints[block - range.get_first_block()]);
     }
   };
   visit_parts(range, patches, add_gap, [&](const Patch& patch) {
     if (!patch.has_hashes) return;
     for (ByteReader reader(patch.bytes); reader.get_remaining_size() > 0;)
-      hashes.push_back(reader.read<Hash>());
+      blocks.hashes.push_back(reader.read<Hash>());
+    if (has_hints) blocks.hints.resize(blocks.hashes.size());
   });
-  return hashes;
+  return blocks;
 }
 
 void append_extent(std::vector<exports::AllocationExtent>& extents, uint64_t length, bool is_zero) {
@@ -49,12 +53,13 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
                                      std::vector<Patch> patches) {
   uint64_t patched_bytes = 0;
   for (const Patch& patch : patches) patched_bytes += patch.range.size();
-  std::vector<Hash> hashes;
+  store::BlockReferences references;
   if (patched_bytes < range.size()) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        hashes, co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
+    VARVE_CO_ASSIGN_OR_RETURN(references, co_await block_map.get_references(
+                                              range.get_first_block(), range.get_block_count()));
   }
-  if (!patches.empty()) hashes = list_needed_hashes(range, hashes, patches);
+  if (!patches.empty()) references = list_needed_blocks(range, references, patches);
+  const std::vector<Hash>& hashes = references.hashes;
   std::vector<Buffer> blocks;
   blocks.reserve(hashes.size());
   const auto find_held_blocks = [&](ByteRange part) {
@@ -66,7 +71,7 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
     if (patch.has_hashes) find_held_blocks(patch.range);
   });
   read_ahead.release_range(range);
-  VARVE_CO_RETURN_IF_ERROR(co_await store.get_missing(hashes, blocks, store::CachePolicy::retain));
+  VARVE_CO_RETURN_IF_ERROR(co_await store.read_blocks(references, blocks));
 
   BufferChain chain;
   chain.reserve(blocks.size() + patches.size());
@@ -140,9 +145,9 @@ std::vector<exports::AllocationExtent> align_extents(
 Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,
                             ByteRange range) {
   VARVE_CO_ASSIGN_OR_RETURN(
-      std::vector<Hash> hashes,
-      co_await block_map.get_hashes(range.get_first_block(), range.get_block_count()));
-  co_return co_await store.prefetch(std::move(hashes));
+      store::BlockReferences blocks,
+      co_await block_map.get_references(range.get_first_block(), range.get_block_count()));
+  co_return co_await store.prefetch(std::move(blocks));
 }
 
 }  // namespace varve::disk

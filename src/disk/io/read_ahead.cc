@@ -32,8 +32,7 @@ void ReadAhead::record_read(ByteRange range, const history::BlockMap& block_map)
   const ByteRange next_range{std::max(end_offset_, range.end),
                              std::min(range.end + window_bytes, block_map.get_size_bytes())};
   if (window_bytes < min_window_bytes || next_range.begin >= next_range.end ||
-      next_range.begin - range.end > window_bytes / 4 * 3 ||
-      segments_.size() >= max_segment_count) {
+      next_range.begin - range.end > window_bytes / 2 || segments_.size() >= max_segment_count) {
     return;
   }
   // The reader has advanced by about next_range.size() since the previous segment.
@@ -49,13 +48,13 @@ void ReadAhead::record_read(ByteRange range, const history::BlockMap& block_map)
 Task<> ReadAhead::run_segment(ByteRange range, const history::BlockMap& block_map,
                               bool is_reader_fast) {
   const auto segment = segments_.emplace(segments_.end(), range);
-  Result<std::vector<Hash>> hashes =
-      co_await block_map.get_hashes(range.get_first_block(), range.get_block_count());
-  if (hashes.ok() && is_reader_fast) {
-    segment->hashes = *hashes;
-    segment->blocks = (co_await store_.scan(*std::move(hashes))).value_or(store::ScannedBlocks());
-  } else if (hashes.ok()) {
-    (co_await store_.prefetch(*std::move(hashes))).IgnoreError();
+  Result<store::BlockReferences> blocks =
+      co_await block_map.get_references(range.get_first_block(), range.get_block_count());
+  if (blocks.ok() && is_reader_fast) {
+    segment->hashes = blocks->hashes;
+    segment->blocks = (co_await store_.scan(*std::move(blocks))).value_or(store::ScannedBlocks());
+  } else if (blocks.ok()) {
+    (co_await store_.prefetch(*std::move(blocks))).IgnoreError();
   }
   segment->is_fetched = true;
   has_fetched_segment_.notify_all();

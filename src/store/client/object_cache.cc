@@ -47,14 +47,17 @@ class alignas(64) ObjectCache::Shard {
     return entry.contents;
   }
 
-  void insert(const Hash& hash, Buffer contents, bool is_used) {
+  // locator_bytes is this shard's part of the memory that locators take.
+  void insert(const Hash& hash, Buffer contents, bool is_used, uint64_t locator_bytes) {
     const uint64_t size = get_charged_size(contents);
+    const uint64_t limit_bytes = subtract_saturating(
+        capacity_bytes_, subtract_saturating(locator_bytes, capacity_bytes_ / 16));
     const std::lock_guard lock(mutex_);
-    if (size > capacity_bytes_ || entries_.contains(hash)) return;
+    if (size > limit_bytes || entries_.contains(hash)) return;
     const bool was_evicted_recently = get_ghost_slot(hash) == get_ghost_tag(hash);
     if (was_evicted_recently) small_queue_limit_bytes_ += size;
     trim_small_queue(size);
-    while (small_queue_.bytes + main_queue_.bytes + size > capacity_bytes_) {
+    while (small_queue_.bytes + main_queue_.bytes + size > limit_bytes) {
       advance_eviction(is_small_queue_large() || main_queue_.bytes == 0 ? small_queue_
                                                                         : main_queue_);
     }
@@ -144,7 +147,7 @@ class alignas(64) ObjectCache::Shard {
 };
 
 ObjectCache::ObjectCache(uint64_t capacity_bytes)
-    : locators_(capacity_bytes / 16), scan_filter_(*this, capacity_bytes) {
+    : locators_(capacity_bytes / 4), scan_filter_(*this, capacity_bytes) {
   const uint64_t shard_count =
       std::bit_floor(std::clamp<uint64_t>(capacity_bytes / min_shard_bytes, 1, max_shard_count));
   while (shards_.size() < shard_count) {
@@ -160,7 +163,8 @@ std::optional<Buffer> ObjectCache::find(const Hash& hash, bool is_used) {
 }
 
 void ObjectCache::insert(const Hash& hash, Buffer contents, bool is_used) {
-  get_shard(hash).insert(hash, std::move(contents), is_used);
+  get_shard(hash).insert(hash, std::move(contents), is_used,
+                         locators_.get_used_bytes() / shards_.size());
 }
 
 uint64_t ObjectCache::get_used_bytes() const {

@@ -38,7 +38,8 @@ class ObjectCache {
   // Calls each waiting listener once.
   void release_claims(std::span<const Hash> hashes);
 
-  // It takes a sixteenth of capacity_bytes in addition.
+  // It has a quarter of capacity_bytes: a locator saves a third of the cost of a read, and takes a
+  // two-hundredth of the memory of its block.
   LocatorCache& get_locators() { return locators_; }
   DuplicateFilter& get_duplicates() { return duplicates_; }
   ScanFilter& get_scan_filter() { return scan_filter_; }

@@ -50,13 +50,14 @@ ObjectFetcher::~ObjectFetcher() {
   release_ended_claims();
 }
 
-void ObjectFetcher::start_fetch(const Hash& hash, CachePolicy cache_policy,
-                                std::shared_ptr<Receiver> receiver, size_t index) {
+void ObjectFetcher::start_fetch(const Hash& hash, const LocationHint& hint,
+                                CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
+                                size_t index) {
   const bool should_cache =
       cache_policy == CachePolicy::retain || cache_policy == CachePolicy::prefetch;
   std::shared_ptr<Fetch>& fetch = fetches_[hash];
   if (!fetch) {
-    fetch = std::make_shared<Fetch>(Fetch{.hash = hash});
+    fetch = std::make_shared<Fetch>(Fetch{.hash = hash, .hint = hint});
     fetch->is_first_of_read = receiver->missing_count == 0;
     fetch->has_claim = should_cache && cache_.try_claim(hash, claim_listener_);
     if (fetch->has_claim || !should_cache) enqueue_fetch(fetch);
@@ -95,7 +96,7 @@ Task<> ObjectFetcher::dispatch_fetches() {
 }
 
 void ObjectFetcher::dispatch_slice() {
-  FetchList unlocated_fetches, cached_fetches;
+  FetchList unlocated_fetches, cached_fetches, hinted_fetches;
   std::vector<LocatedFetch> cached_locations;
   std::vector<NodeId> destinations;
   ++slice_number_;
@@ -109,6 +110,10 @@ void ObjectFetcher::dispatch_slice() {
     if (const std::optional<FragmentRange> locator = take_cached_locator(*fetch)) {
       cached_locations.push_back({fetch.get(), {*locator}});
       cached_fetches.push_back(std::move(fetch));
+      continue;
+    }
+    if (fetch->hint.size > 0) {
+      hinted_fetches.push_back(std::move(fetch));
       continue;
     }
     const NodeId id = select_owner(*fetch);
@@ -133,6 +138,10 @@ void ObjectFetcher::dispatch_slice() {
   if (!cached_fetches.empty()) {
     destinations.push_back(select_owner(*cached_fetches.front()));  // For a typical latency.
     tasks_.spawn(read_by_cached_locators(std::move(cached_fetches), std::move(cached_locations)));
+  }
+  if (!hinted_fetches.empty()) {
+    destinations.push_back(select_owner(*hinted_fetches.front()));
+    tasks_.spawn(read_by_hints(std::move(hinted_fetches)));
   }
   if (!destinations.empty()) defer_next_iteration(queued_count, destinations.front());
 }
@@ -337,7 +346,7 @@ void ObjectFetcher::fail_fetch(Fetch& fetch, const Status& error) {
     --receiver->missing_count;
     // The object may have been put after the nodes responded, but before a later receiver joined.
     if (++receiver_count > fetch.early_receiver_count) {
-      start_fetch(fetch.hash, fetch.should_cache ? CachePolicy::retain : CachePolicy::bypass,
+      start_fetch(fetch.hash, {}, fetch.should_cache ? CachePolicy::retain : CachePolicy::bypass,
                   receiver, index);
       continue;
     }

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "store/client/hint_policy.h"
 #include "store/client/object_cache.h"
 #include "store/client/object_verifier.h"
 #include "store/client/store_peers.h"
@@ -21,6 +22,8 @@ class ObjectFetcher {
  public:
   // The objects that one caller waits for.
   struct Receiver {
+    explicit Receiver(size_t object_count) : contents(object_count) {}
+
     std::vector<Buffer> contents;
     size_t missing_count = 0;
     Status status;
@@ -32,11 +35,17 @@ class ObjectFetcher {
   ~ObjectFetcher();
 
   // Counts the object as missing until it is stored in receiver->contents[index].
-  void start_fetch(const Hash& hash, CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
-                   size_t index);
-  // Makes one attempt for each block, and shares no fetch. Returns an empty Buffer for each hash
-  // that is zero, or whose owner is late or knows no valid copy.
-  Task<std::vector<Buffer>> try_fetch_in_bulk(std::span<const Hash> hashes);
+  void start_fetch(const Hash& hash, const LocationHint& hint, CachePolicy cache_policy,
+                   std::shared_ptr<Receiver> receiver, size_t index);
+  // Call it once for the hints that one read would pass to start_fetch.
+  bool should_follow_hint(const LocationHint& hint) {
+    return hint_policy_.should_follow(hint, context_.runtime.get_wall_time());
+  }
+  // Makes one attempt for each block, and another if its hint is stale. It shares no fetch. Returns
+  // an empty Buffer for each hash that is zero, or whose owner is late or knows no valid copy.
+  Task<std::vector<Buffer>> try_fetch_in_bulk(const BlockReferences& blocks);
+  // Returns one element per hash, with the locators that a few look-ups and manifests reveal.
+  Task<std::vector<LocationHint>> locate_runs(std::span<const Hash> hashes);
 
  private:
   // With fewer blocks, a look-up of each is faster than a search of manifests.
@@ -44,6 +53,7 @@ class ObjectFetcher {
 
   struct Fetch {
     Hash hash;
+    LocationHint hint{};  // Cleared when it is tried.
     absl::InlinedVector<std::pair<std::shared_ptr<Receiver>, size_t>, 1> receivers;
     bool should_cache = false;
     bool is_used = false;  // Not only prefetched.
@@ -97,7 +107,11 @@ class ObjectFetcher {
   };
 
   static void count_fetched_objects(size_t object_count);
-  // Fills the locators that are cached, and those that a few look-ups and manifests reveal.
+  void record_hint_result(const LocationHint& hint, bool is_valid);
+  void find_cached_locators(BulkFetch& bulk);
+  // Looks up the blocks that have no locator, and reads all. It clears the locators.
+  Task<> locate_and_read(BulkFetch& bulk, RangeReader::Mode mode);
+  // Fills the locators that a few look-ups and manifests reveal.
   Task<> locate_by_manifests(BulkFetch& bulk, bool should_cache);
   Task<> search_manifests(BulkFetch& bulk, std::set<FragmentId> fragment_ids, bool should_cache);
   // Fills contents or locators at indexes, as far as the first owners respond in time.
@@ -125,6 +139,7 @@ class ObjectFetcher {
   // Returns a locator at most once per fetch.
   std::optional<FragmentRange> take_cached_locator(Fetch& fetch);
   Task<> read_by_cached_locators(FetchList fetches, std::vector<LocatedFetch> located_fetches);
+  Task<> read_by_hints(FetchList fetches);
   Task<Status> read_located_blocks(std::vector<LocatedFetch> located_fetches);
   void remove_fetch(Fetch& fetch);
   void release_ended_claims();
@@ -147,6 +162,7 @@ class ObjectFetcher {
   absl::flat_hash_map<NodeId, NodeQueue> node_queues_;
   uint64_t slice_number_ = 0;
   Condition has_queued_fetches_;
+  HintPolicy hint_policy_;
   ObjectVerifier verifier_;
   StripeReader stripes_{context_, placement_, peers_};
   TaskGroup read_repairs_;

@@ -13,8 +13,8 @@ namespace {
 
 // The second round covers small stripes and the ends of large ones.
 constexpr std::array<size_t, 2> sample_distances{64, 16};
-// Decompressing and hashing this many blocks takes about one slice of the LoopScheduler.
-constexpr size_t verification_step_block_count = 128;
+// The lanes of compute_hashes. The blocks are hashed while they are in the processor's cache.
+constexpr size_t verification_step_block_count = 16;
 
 // Where two samples are in one stripe, the blocks between and around them are likely to be too.
 std::set<FragmentId> select_fragments(std::span<const std::optional<FragmentRange>> locators,
@@ -48,37 +48,64 @@ Task<> ObjectFetcher::BulkFetch::verify_blocks(std::span<const size_t> indexes,
   auto next_index = indexes.begin();
   for (const auto step : split_into_slices(blocks, verification_step_block_count)) {
     co_await yield_if_due(Priority::client);
-    for (Result<Buffer>& result : decode_objects(step)) {
-      contents[*next_index++] = std::move(result).value_or(Buffer());
-    }
+    for (Buffer& result : decode_blocks(step)) contents[*next_index++] = std::move(result);
   }
 }
 
-Task<std::vector<Buffer>> ObjectFetcher::try_fetch_in_bulk(std::span<const Hash> hashes) {
-  BulkFetch bulk{hashes};
-  if (!placement_.get_table()->groups.empty()) co_await locate_by_manifests(bulk, false);
-  co_await ask_owners_in_bulk(bulk, bulk.list_unlocated_indexes());
-
-  std::vector<size_t> indexes;
-  std::vector<ManifestEntry> entries;
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    const std::optional<FragmentRange>& locator = bulk.locators[index];
-    if (!locator) continue;
-    indexes.push_back(index);
-    entries.push_back({hashes[index], *locator});
+Task<std::vector<Buffer>> ObjectFetcher::try_fetch_in_bulk(const BlockReferences& blocks) {
+  BulkFetch bulk{blocks.hashes};
+  find_cached_locators(bulk);
+  std::vector<size_t> hinted_indexes;
+  if (!blocks.hints.empty()) hinted_indexes = bulk.list_unlocated_indexes();
+  std::erase_if(hinted_indexes, [&](size_t index) { return blocks.hints[index].size == 0; });
+  if (!hinted_indexes.empty() && should_follow_hint(blocks.hints[hinted_indexes.front()])) {
+    for (const size_t index : hinted_indexes) bulk.locators[index] = blocks.hints[index];
+    co_await locate_and_read(bulk, RangeReader::Mode::trust_absence);
+    const auto is_read = [&](size_t index) { return !bulk.contents[index].empty(); };
+    record_hint_result(blocks.hints[hinted_indexes.front()], is_read(hinted_indexes.front()));
+    if (std::ranges::all_of(hinted_indexes, is_read)) co_return std::move(bulk.contents);
   }
-  const StripeReader::LoadedBlocks loaded = co_await stripes_.load_blocks(entries, false);
-  count_fetched_objects(entries.size());
-  co_await bulk.verify_blocks(indexes, loaded.blocks);
+  co_await locate_and_read(bulk, RangeReader::Mode::decode_if_absent);
   co_return std::move(bulk.contents);
 }
 
-Task<> ObjectFetcher::locate_by_manifests(BulkFetch& bulk, bool should_cache) {
-  LocatorCache& cache = cache_.get_locators();
-  for (const Hash& hash : bulk.hashes) cache.prefetch(hash);
-  for (const size_t index : bulk.list_unlocated_indexes()) {
-    bulk.locators[index] = cache.find(bulk.hashes[index]);
+Task<> ObjectFetcher::locate_and_read(BulkFetch& bulk, RangeReader::Mode mode) {
+  if (!bulk.list_unlocated_indexes().empty()) {
+    if (!placement_.get_table()->groups.empty()) co_await locate_by_manifests(bulk, false);
+    co_await ask_owners_in_bulk(bulk, bulk.list_unlocated_indexes());
   }
+  std::vector<size_t> indexes;
+  std::vector<ManifestEntry> entries;
+  indexes.reserve(bulk.hashes.size());
+  entries.reserve(bulk.hashes.size());
+  for (size_t index = 0; index < bulk.hashes.size(); ++index) {
+    const std::optional<FragmentRange> locator = std::exchange(bulk.locators[index], std::nullopt);
+    if (!locator) continue;
+    indexes.push_back(index);
+    entries.push_back({bulk.hashes[index], *locator});
+  }
+  const StripeReader::LoadedBlocks loaded = co_await stripes_.load_blocks(entries, mode);
+  count_fetched_objects(std::ranges::count_if(loaded.statuses, &Status::ok));
+  co_await bulk.verify_blocks(indexes, loaded.blocks);
+}
+
+Task<std::vector<LocationHint>> ObjectFetcher::locate_runs(std::span<const Hash> hashes) {
+  BulkFetch bulk{hashes};
+  co_await locate_by_manifests(bulk, false);
+  std::vector<LocationHint> hints;
+  hints.reserve(hashes.size());
+  for (const auto& locator : bulk.locators) hints.push_back(locator.value_or(LocationHint()));
+  co_return hints;
+}
+
+void ObjectFetcher::find_cached_locators(BulkFetch& bulk) {
+  if (placement_.get_table()->groups.empty()) return;
+  cache_.get_locators().find_all(bulk.hashes, [&](size_t index, const FragmentRange& locator) {
+    bulk.locators[index] = locator;
+  });
+}
+
+Task<> ObjectFetcher::locate_by_manifests(BulkFetch& bulk, bool should_cache) {
   for (const size_t sample_distance : sample_distances) {
     const std::vector<size_t> indexes = bulk.list_unlocated_indexes();
     if (indexes.size() < min_run_length) break;

@@ -24,6 +24,7 @@ struct RangeReader::Call {
   }
 
   std::shared_ptr<const PartitionTable> table;
+  Mode mode = Mode::decode_if_absent;
   absl::InlinedVector<Read, 1> reads;
   Results results;
   size_t unfinished_count = 0;
@@ -31,17 +32,18 @@ struct RangeReader::Call {
 };
 
 Task<Result<Buffer>> RangeReader::read_range(FragmentRange range) {
-  co_return std::move((co_await run_reads(std::span(&range, 1), true)).front());
+  co_return std::move((co_await read_ranges(std::span(&range, 1))).front());
 }
 
 Task<Result<Buffer>> RangeReader::decode_range(FragmentRange range) {
-  co_return std::move((co_await run_reads(std::span(&range, 1), false)).front());
+  co_return std::move((co_await read_ranges(std::span(&range, 1), Mode::skip_holder)).front());
 }
 
-Task<RangeReader::Results> RangeReader::run_reads(std::span<const FragmentRange> ranges,
-                                                  bool may_ask_holder) {
+Task<RangeReader::Results> RangeReader::read_ranges(std::span<const FragmentRange> ranges,
+                                                    Mode mode) {
   const auto call = std::make_shared<Call>();
   call->table = placement_.get_table();
+  call->mode = mode;
   call->reads.resize(ranges.size());
   call->results.resize(ranges.size(), Buffer());
   call->unfinished_count = ranges.size();
@@ -54,7 +56,7 @@ Task<RangeReader::Results> RangeReader::run_reads(std::span<const FragmentRange>
     Read& read = call->reads[index];
     read.range = ranges[index];
     read.group = *group;
-    if (!may_ask_holder) read.states[read.range.fragment_id.index] = RequestState::failed;
+    if (mode == Mode::skip_holder) read.states[read.range.fragment_id.index] = RequestState::failed;
     advance_read(call, index);
   }
   while (call->unfinished_count > 0) co_await call->is_done.wait();
@@ -132,8 +134,12 @@ Task<> RangeReader::send_batch(std::vector<QueuedRange> batch) {
   auto records = co_await peers_.read_ranges(std::move(request), std::move(ranges));
   const bool is_valid = records.ok() && records->size() == batch.size();
   for (size_t index = 0; index < batch.size(); ++index) {
-    Buffer bytes = is_valid ? std::move((*records)[index].bytes) : Buffer();
-    const RequestState state = bytes.empty() ? RequestState::failed : RequestState::received;
+    if (!is_valid) {
+      update_request(batch[index], RequestState::failed, {});
+      continue;
+    }
+    Buffer& bytes = (*records)[index].bytes;
+    const RequestState state = bytes.empty() ? RequestState::absent : RequestState::received;
     update_request(batch[index], state, std::move(bytes));
   }
 }
@@ -142,6 +148,11 @@ void RangeReader::update_request(const QueuedRange& queued, RequestState state, 
   Read& read = queued.call->reads[queued.read_index];
   if (read.group == nullptr) return;
   read.states[queued.fragment_index] = state;
+  if (state == RequestState::absent && queued.call->mode == Mode::trust_absence &&
+      queued.fragment_index == read.range.fragment_id.index) {
+    return queued.call->finish_read(queued.read_index,
+                                    absl::UnavailableError("the holder lacks the fragment"));
+  }
   if (state == RequestState::received) {
     if (queued.fragment_index == read.range.fragment_id.index) {
       return queued.call->finish_read(queued.read_index, std::move(bytes));

@@ -13,18 +13,22 @@ class RangeReader {
       : runtime_(runtime), placement_(placement), peers_(peers), priority_(priority) {}
 
   using Results = std::vector<Result<Buffer>>;
+  enum class Mode : uint8_t {
+    decode_if_absent,
+    trust_absence,  // The read fails if the holder lacks the fragment, which was probably dropped.
+    skip_holder,
+  };
 
   // If a holder is late, fails or lacks the fragment, decodes the same range of other fragments.
   // A range that exceeds the fragment is truncated.
-  Task<Results> read_ranges(std::span<const FragmentRange> ranges) {
-    return run_reads(ranges, true);
-  }
+  Task<Results> read_ranges(std::span<const FragmentRange> ranges,
+                            Mode mode = Mode::decode_if_absent);
   Task<Result<Buffer>> read_range(FragmentRange range);
   // Like read_range, but never asks the holder.
   Task<Result<Buffer>> decode_range(FragmentRange range);
 
  private:
-  enum class RequestState : uint8_t { unsent, pending, late, received, failed };
+  enum class RequestState : uint8_t { unsent, pending, late, received, absent, failed };
   struct Read;
   struct Call;
   // One request of call->reads[read_index].
@@ -36,7 +40,6 @@ class RangeReader {
     FragmentIndex fragment_index;
   };
 
-  Task<Results> run_reads(std::span<const FragmentRange> ranges, bool may_ask_holder);
   void advance_read(const std::shared_ptr<Call>& call, size_t read_index);
   void request_fragments(const std::shared_ptr<Call>& call, size_t read_index);
   Task<> send_queued_ranges();

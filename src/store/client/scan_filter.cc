@@ -16,20 +16,25 @@ ScanFilter::ScanFilter(ObjectCache& cache, uint64_t cache_bytes)
       sample_tags_(cache_bytes / block_size / blocks_per_sample + 1),
       available_bytes_(std::make_shared<std::atomic<int64_t>>(cache_bytes / 4)) {}
 
+// Returns true if the block is cached or was read recently.
+bool ScanFilter::record_sample(const Hash& hash) {
+  const uint64_t word = hash.get_word(2);
+  const uint16_t tag = word >> 48 | 1;
+  std::atomic<uint16_t>& slot = sample_tags_[word / blocks_per_sample % sample_tags_.size()];
+  return slot.exchange(tag, std::memory_order_relaxed) == tag ||
+         cache_.find(hash, /*is_used=*/false);
+}
+
 bool ScanFilter::record_and_detect_reuse(std::span<const Hash> hashes) {
   size_t sample_count = 0, reused_count = 0;
   for (const Hash& hash : hashes) {
-    const uint64_t word = hash.get_word(2);
-    if (word % blocks_per_sample != 1) continue;  // This also skips the zero Hash.
-    const uint16_t tag = word >> 48 | 1;
-    std::atomic<uint16_t>& slot = sample_tags_[word / blocks_per_sample % sample_tags_.size()];
+    if (hash.get_word(2) % blocks_per_sample != 1) continue;  // This also skips the zero Hash.
     ++sample_count;
-    if (slot.exchange(tag, std::memory_order_relaxed) == tag ||
-        cache_.find(hash, /*is_used=*/false)) {
-      ++reused_count;
-    }
+    if (record_sample(hash)) ++reused_count;
   }
-  return 2 * reused_count >= sample_count;
+  if (sample_count > 0) return 2 * reused_count >= sample_count;
+  const auto first_stored = std::ranges::find_if_not(hashes, &Hash::is_zero);
+  return first_stored == hashes.end() || record_sample(*first_stored);
 }
 
 std::shared_ptr<void> ScanFilter::try_admit_scan(std::span<const Hash> hashes) {

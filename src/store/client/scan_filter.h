@@ -10,7 +10,7 @@ namespace varve::store {
 
 class ObjectCache;
 
-// Decides which blocks of sequential readers bypass the cache: those that nobody has read within
+// Decides which blocks of scans and large reads bypass the cache: those that nobody has read within
 // about the cache's capacity, according to a sample of their hashes. A second reader caches them.
 // Thread: shared by the event loops of a node.
 class ScanFilter {
@@ -20,9 +20,11 @@ class ScanFilter {
   // Records the blocks as read. Returns null if they should be cached, and otherwise a reservation
   // of their memory. All reservations together are at most a quarter of cache_bytes.
   std::shared_ptr<void> try_admit_scan(std::span<const Hash> hashes);
+  // Records the blocks as read. Returns true if they should be cached.
+  bool record_and_detect_reuse(std::span<const Hash> hashes);
 
  private:
-  bool record_and_detect_reuse(std::span<const Hash> hashes);
+  bool record_sample(const Hash& hash);
 
   ObjectCache& cache_;
   // Each sampled hash overwrites an earlier one of its slot.

@@ -20,8 +20,6 @@ constexpr size_t max_replicated_payload_count = 2560;
 constexpr size_t retained_hashes_per_node = 128;
 constexpr size_t max_retain_concurrency = 4;
 constexpr size_t max_rewrite_count = 128;
-// A smaller prefetch costs less than waking another event loop.
-constexpr size_t min_delegated_hash_count = 64;
 
 // Records the removed objects in duplicates, unless that is null.
 Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects,
@@ -224,78 +222,6 @@ Task<Status> StoreClient::rewrite_objects(std::span<const Hash> hashes, GcEpoch 
   std::vector<EncodedObject> objects = co_await run_in_worker(
       [contents = *std::move(contents)] { return encode_objects(contents); });
   co_return co_await put(std::move(objects), ObjectClass::metadata, gc_epoch, Priority::client);
-}
-
-Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes,
-                                                        CachePolicy cache_policy) {
-  if (delegate_ != nullptr && cache_policy == CachePolicy::bypass) {
-    co_return co_await run_on(delegate_->context_.runtime, *delegate_tasks_,
-                              [delegate = delegate_, hashes = std::move(hashes)]() mutable {
-                                return delegate->get_many(std::move(hashes), CachePolicy::bypass);
-                              });
-  }
-  const auto receiver = std::make_shared<ObjectFetcher::Receiver>();
-  receiver->contents.resize(hashes.size());
-  for (size_t index = 0; index < hashes.size(); ++index) {
-    if (index > 0 && index % max_slice_hash_count == 0) {
-      co_await context_.runtime.wait_for_next_iteration();
-    }
-    std::optional<Buffer> contents;
-    if (hashes[index].is_zero()) {
-      contents = zero_block_;
-    } else if (cache_policy != CachePolicy::verify) {
-      contents = cache_.find(hashes[index], cache_policy != CachePolicy::prefetch);
-    }
-    if (contents) {
-      receiver->contents[index] = *std::move(contents);
-    } else {
-      fetcher_.start_fetch(hashes[index], cache_policy, receiver, index);
-    }
-  }
-  while (receiver->missing_count > 0 && receiver->status.ok()) co_await receiver->is_done.wait();
-  VARVE_CO_RETURN_IF_ERROR(receiver->status);
-  co_return std::move(receiver->contents);
-}
-
-template <typename T>
-Task<T> StoreClient::delegate_fetch(Task<T> (StoreClient::*method)(std::vector<Hash>),
-                                    std::vector<Hash> hashes) {
-  const bool is_large =
-      hashes.size() - std::ranges::count(hashes, Hash{}) >= min_delegated_hash_count ||
-      context_.runtime.should_inject_fault("store.delegate_small_prefetch");
-  if (siblings_.empty() || !is_large) return (this->*method)(std::move(hashes));
-  StoreClient& sibling = *siblings_[delegated_prefetch_count_++ % siblings_.size()];
-  return run_on(sibling.context_.runtime, sibling.tasks_,
-                [&sibling, method, hashes = std::move(hashes)]() mutable {
-                  return (sibling.*method)(std::move(hashes));
-                });
-}
-
-Task<Status> StoreClient::prefetch(std::vector<Hash> hashes) {
-  return delegate_fetch(&StoreClient::run_prefetch, std::move(hashes));
-}
-
-Task<Result<ScannedBlocks>> StoreClient::scan(std::vector<Hash> hashes) {
-  return delegate_fetch(&StoreClient::run_scan, std::move(hashes));
-}
-
-Task<Result<ScannedBlocks>> StoreClient::run_scan(std::vector<Hash> hashes) {
-  ScannedBlocks blocks{.reservation = cache_.get_scan_filter().try_admit_scan(hashes)};
-  if (blocks.reservation == nullptr) {
-    VARVE_CO_RETURN_IF_ERROR(co_await run_prefetch(std::move(hashes)));
-    co_return blocks;
-  }
-  {
-    const Semaphore::Permit permit = co_await scan_window_.acquire(hashes.size() * block_size);
-    blocks.contents = co_await fetcher_.try_fetch_in_bulk(hashes);
-  }
-  VARVE_CO_RETURN_IF_ERROR(co_await get_missing(hashes, blocks.contents, CachePolicy::scan));
-  co_return blocks;
-}
-
-std::optional<Buffer> StoreClient::find_cached(const Hash& hash) {
-  if (hash.is_zero()) return zero_block_;
-  return cache_.find(hash);
 }
 
 bool StoreClient::is_full() const {

@@ -28,8 +28,12 @@ class StoreClient : public ObjectStore {
   }
   Task<Result<std::vector<Buffer>>> get_many(std::vector<Hash> hashes,
                                              CachePolicy cache_policy) override;
-  Task<Status> prefetch(std::vector<Hash> hashes) override;
-  Task<Result<ScannedBlocks>> scan(std::vector<Hash> hashes) override;
+  // A large read whose blocks nobody has read recently bypasses the cache.
+  Task<Status> read_blocks(const BlockReferences& blocks, std::span<Buffer> contents) override;
+  Task<Status> prefetch(BlockReferences blocks) override;
+  Task<Result<ScannedBlocks>> scan(BlockReferences blocks) override;
+  void find_cached_locations(std::span<const Hash> hashes, std::span<LocationHint> hints) override;
+  Task<Result<std::vector<LocationHint>>> locate_blocks(std::vector<Hash> hashes) override;
   std::optional<Buffer> find_cached(const Hash& hash) override;
   bool is_recent_duplicate(const Hash& hash) const override {
     return cache_.get_duplicates().contains(hash);
@@ -68,14 +72,17 @@ class StoreClient : public ObjectStore {
   bool lacks_nodes_with_space(bool counts_down_nodes) const;
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                        GcEpoch gc_epoch, Priority priority);
-  // Returns the result of method on the next sibling, or on this client if hashes are few.
+  // Fills each empty element of contents from the cache, or else by a fetch.
+  Task<Status> fetch_missing(const BlockReferences& blocks, std::span<Buffer> contents,
+                             CachePolicy cache_policy);
+  Task<Status> read_in_bulk(const BlockReferences& blocks, std::span<Buffer> contents);
+  // Returns the result of method on the next sibling, or on this client if blocks are few.
   template <typename T>
-  Task<T> delegate_fetch(Task<T> (StoreClient::*method)(std::vector<Hash>),
-                         std::vector<Hash> hashes);
-  Task<Status> run_prefetch(std::vector<Hash> hashes) {
-    return ObjectStore::prefetch(std::move(hashes));
-  }
-  Task<Result<ScannedBlocks>> run_scan(std::vector<Hash> hashes);
+  Task<T> delegate_fetch(Task<T> (StoreClient::*method)(BlockReferences), BlockReferences blocks);
+  Task<Status> run_prefetch(BlockReferences blocks);
+  Task<Result<ScannedBlocks>> run_scan(BlockReferences blocks);
+  Task<Result<std::vector<Buffer>>> run_bulk_fetch(BlockReferences blocks);
+  bool may_store_hints() const;
   Task<> poll_headroom_once_needed();
   // Uses the object class, the epoch and the priority of request.
   Task<Status> replicate_records(StorePeers::Request request, std::vector<EncodedObject> objects);

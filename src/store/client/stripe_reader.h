@@ -17,16 +17,16 @@ class StripeReader {
 
   StripeReader(meta::NodeContext context, PlacementView& placement, StorePeers& peers);
 
-  // Adjacent blocks are read together. A recovery is for blocks that could not be read without it.
-  // It is slow: it finds their fragments on any node and transfers them whole, which also makes
-  // each holder notice a damaged one. Its kNotFound proves that the stripe can never yield the
-  // block.
-  Task<LoadedBlocks> load_blocks(std::span<const ManifestEntry> entries, bool is_recovery);
+  // Adjacent blocks are read together.
+  Task<LoadedBlocks> load_blocks(std::span<const ManifestEntry> entries, RangeReader::Mode mode);
+  // For blocks that load_blocks could not read. It is slow: it finds their fragments on any node
+  // and transfers them whole, which also makes each holder notice a damaged one. Its kNotFound
+  // proves that the stripe can never yield the block.
+  Task<LoadedBlocks> recover_blocks(std::span<const ManifestEntry> entries);
   // Returns no entries after any failure.
   Task<std::vector<ManifestEntry>> try_read_manifest(FragmentId id);
 
  private:
-  Task<RangeReader::Results> recover_ranges(std::span<const FragmentRange> ranges);
   Task<Result<Buffer>> recover_range(FragmentRange range);
 
   PlacementView& placement_;
