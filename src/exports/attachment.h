@@ -45,7 +45,7 @@ struct WriteRequest {
   uint64_t request_number = 0;
   // What store_payload returned for payload, if it was called.
   ByteSpan reference = {};
-  uint64_t cookie = 0;  // Of the NBD request.
+  bool is_client_waiting = false;  // See nbd::FlushHistory.
 };
 
 struct AllocationExtent {
@@ -53,7 +53,22 @@ struct AllocationExtent {
   bool is_zero = false;
 };
 
-// One session: a client's connection to a disk, or to a read-only state. Errors:
+// A client's connection to a disk, or to a read-only state. Thread: that of its ExportProvider.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  virtual const ExportInfo& get_info() const = 0;
+
+  // Null unless the record of the client's origin lists this session.
+  TrackedSession* get_tracker() const { return tracker_.get(); }
+  void set_tracker(std::unique_ptr<TrackedSession> tracker) { tracker_ = std::move(tracker); }
+
+ private:
+  std::unique_ptr<TrackedSession> tracker_;
+};
+
+// A session that a node serves. Errors:
 //   kOutOfRange         the range ends past the disk
 //   kResourceExhausted  the cluster is full; the write was not applied
 //   kPermissionDenied   the export is read-only, or the session is fenced
@@ -62,12 +77,8 @@ struct AllocationExtent {
 //                       reply, since the outcome of unacknowledged writes is unknown
 // Every other failure is a delay. Cancel all of its tasks before destroying it.
 // Thread: created, used and destroyed on the event loop of its ExportProvider.
-class Attachment {
+class Attachment : public Session {
  public:
-  virtual ~Attachment() = default;
-
-  virtual const ExportInfo& get_info() const = 0;
-
   // probe succeeds only if the client had not closed its connection when probe was called. It is
   // valid while the attachment's tasks run.
   using ClientProbe = std::function<Task<Status>()>;
@@ -124,15 +135,6 @@ class Attachment {
   virtual Task<Status> wait_until_detachment_is_durable() { co_return Status(); }
   // Returns when the connection must close, with the reason.
   virtual Task<Status> wait_until_closed() = 0;
-
-  // Null unless the record of the client's origin lists this session.
-  TrackedSession* get_tracker() const { return tracker_.get(); }
-  void set_tracker(std::unique_ptr<TrackedSession> tracker) { tracker_ = std::move(tracker); }
-  // The connection has probed its client for the tracker.
-  virtual void record_tracker_probe() {}
-
- private:
-  std::unique_ptr<TrackedSession> tracker_;
 };
 
 }  // namespace varve::exports

@@ -57,7 +57,13 @@ struct LocalOwner {
   uint32_t thread_index = 0;
 };
 
-using AttachResult = std::variant<std::unique_ptr<Attachment>, RemoteOwner, LocalOwner>;
+// The provider is a gateway, which serves the transmission phase itself.
+struct ForwardedSession {
+  std::unique_ptr<Session> session;
+};
+
+using AttachResult =
+    std::variant<std::unique_ptr<Attachment>, RemoteOwner, LocalOwner, ForwardedSession>;
 
 // The disks of the cluster, as one server thread offers them. Errors are kNotFound (unknown name),
 // kInvalidArgument (malformed name), kOutOfRange (point outside the window), kPermissionDenied

@@ -1,6 +1,6 @@
 #include "gateway/gateway.h"
 
-#include <poll.h>
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "gateway/compat/attachment_files.h"
@@ -10,18 +10,13 @@
 namespace varve::gateway {
 namespace {
 
-bool has_event(const FileDescriptor& socket, short events) {
-  pollfd entry{.fd = socket.get_number(), .events = events};
-  return ::poll(&entry, 1, 0) > 0;
-}
-
 // status has ended the client's session, and the client has not closed the connection.
-bool is_connection_lost(const Socket& socket, const Status& status) {
+bool is_connection_lost(const ClientLink& link, const Status& status) {
   if (status.ok()) return false;
-  if (!socket.get_peer_address().starts_with(unix_peer_prefix))
-    return !nbd::is_closed_by_peer(socket, status);
-  const auto* replaying_socket = dynamic_cast<const ReplayingSocket*>(&socket);
-  return replaying_socket != nullptr && !has_event(*replaying_socket->get_descriptor(), POLLRDHUP);
+  const Socket& socket = link.get_socket();
+  return socket.get_peer_address().starts_with(unix_peer_prefix)
+             ? link.is_client_end_open()
+             : !nbd::is_closed_by_peer(socket, status);
 }
 
 // It is not the client that lacks TLS.
@@ -57,9 +52,9 @@ void Gateway::keep_connections(UringRuntime& runtime, std::string keeper_name,
   origins_.add_former_disks(floors_);
   keeper_.emplace(
       runtime, std::move(keeper_name),
-      [this](std::unique_ptr<ReplayingSocket> socket) {
+      [this](std::unique_ptr<Socket> socket, std::unique_ptr<KeptLink> link) {
         floors_.set_recovering(true);
-        resumed_sessions_.spawn(resume_session(std::move(socket)));
+        resumed_sessions_.spawn(resume_session(std::move(socket), std::move(link)));
       },
       [this] {
         origins_.end_recovery();
@@ -77,45 +72,51 @@ void Gateway::keep_origins(std::shared_ptr<OriginStore> store, std::vector<Origi
 void Gateway::join_floor(const Socket& socket, GatewayAttachment& attachment) {
   std::string origin = socket.get_peer_address();
   if (origin.starts_with(unix_peer_prefix) && !attachment.get_info().is_read_only)
-    attachment.join_floor(floors_, std::move(origin));
+    attachment.get_forwarder().join_floor(floors_, std::move(origin));
 }
 
 Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
-                                    exports::Attachment& attachment) {
-  join_floor(connection.get_socket(), static_cast<GatewayAttachment&>(attachment));
-  if (keeper_) {
-    VARVE_CO_ASSIGN_OR_RETURN(ReplayBuffer* const buffer,
-                              keeper_->keep_connection(connection, attachment.get_info(), choice));
-    static_cast<GatewayAttachment&>(attachment).set_replay_buffer(*buffer);
-    // The keeper gets the connection before its client gets a reply.
-    co_await router_.get_runtime().wait_for_next_iteration();
+                                    exports::Session& session) {
+  auto& attachment = static_cast<GatewayAttachment&>(session);
+  Socket& socket = connection.get_socket();
+  join_floor(socket, attachment);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto buffer,
+      ReplayBuffer::create(session.get_info(), choice, connection.get_reader().get_buffered_bytes(),
+                           keeper_ ? ReplayBuffer::Lifetime::until_closed
+                                   : ReplayBuffer::Lifetime::until_process_ends));
+  if (!keeper_) {
+    SocketLink link(socket, std::move(buffer));
+    co_return co_await run_session(link, attachment);
   }
-  co_return co_await run_session(connection, std::move(choice), attachment);
+  const std::unique_ptr<KeptLink> link = keeper_->keep_connection(socket, std::move(buffer));
+  // The keeper gets the connection before its client gets a reply.
+  co_await router_.get_runtime().wait_for_next_iteration();
+  co_return co_await run_session(*link, attachment);
 }
 
-Task<> Gateway::resume_session(std::unique_ptr<ReplayingSocket> socket) {
-  ReplayBuffer& buffer = socket->get_buffer();
-  const SharedDescriptor descriptor = socket->get_descriptor();
-  nbd::NbdConnection connection(std::move(socket));
-  const std::string peer_address = connection.get_socket().get_peer_address();
+Task<> Gateway::resume_session(std::unique_ptr<Socket> socket, std::unique_ptr<KeptLink> link) {
+  // The buffer must show the end of the session before the socket is shut down.
+  const absl::Cleanup end_link = [&link] { link.reset(); };
+  ReplayBuffer& buffer = link->get_buffer();
+  const std::string peer_address = socket->get_peer_address();
   const ClientOrigin origin = ClientOrigin::identify_peer(peer_address);
   const exports::ExportInfo former_info = buffer.get_info();
   const std::optional<nbd::ExportChoice> join = origins_.begin_awaited_join(former_info);
   const Status join_error = join ? co_await join_kept_session(buffer, *join) : Status();
   GatewayAttachment attachment(router_, origin, buffer.get_info(), {}, buffer.get_server_address(),
                                join_error);
-  attachment.set_replay_buffer(buffer);
-  join_floor(connection.get_socket(), attachment);
+  join_floor(*socket, attachment);
   origins_.track_kept_session(attachment, buffer.has_named_attachment());
   if (join && join_error.ok()) origins_.end_awaited_join(former_info);
   // The pending writes of a closed connection must not be applied now. The destructor detaches.
-  if (has_event(*descriptor, 0)) {
+  if (link->is_closed()) {
     // A TCP connection may have timed out under a running writer.
     attachment.set_suspended(!peer_address.starts_with(unix_peer_prefix) &&
                              !former_info.is_read_only);
     co_return;
   }
-  (co_await run_session(connection, buffer.get_choice(), attachment)).IgnoreError();
+  (co_await run_session(*link, attachment)).IgnoreError();
 }
 
 // The former session has not written, so no write is applied twice.
@@ -126,33 +127,23 @@ Task<Status> Gateway::join_kept_session(ReplayBuffer& buffer, nbd::ExportChoice 
   co_return Status();
 }
 
-Task<Status> Gateway::run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
-                                  exports::Attachment& attachment) {
-  auto& gateway_attachment = static_cast<GatewayAttachment&>(attachment);
-  if (!connection.get_socket().get_peer_address().starts_with(unix_peer_prefix))
-    gateway_attachment.limit_probes();
+Task<Status> Gateway::run_session(ClientLink& link, GatewayAttachment& attachment) {
+  const bool is_writable = !attachment.get_info().is_read_only;
   // Until the session ends in another way, the client may be running.
-  gateway_attachment.set_suspended(!attachment.get_info().is_read_only);
-  choice.extension.reset();
-  nbd::NbdSession session(connection, std::move(choice), attachment, buffer_pool_,
-                          router_.get_options().front_end);
-  auto* const socket = dynamic_cast<ReplayingSocket*>(&connection.get_socket());
-  if (socket != nullptr) {
-    socket->set_session(session);
-    session.repeat_bytes_sent_ahead(socket->get_buffer().get_sent_ahead_size());
-  }
+  attachment.set_suspended(is_writable);
+  attachment.set_address_recorder(
+      std::bind_front(&ReplayBuffer::set_server_address, &link.get_buffer()));
+  const absl::Cleanup remove_recorder = [&attachment] { attachment.set_address_recorder({}); };
+  NbdFrontEnd front_end(link, attachment, buffer_pool_, router_.get_options().front_end);
   OpenSession entry;
-  entry.session = &session;
+  entry.front_end = &front_end;
   entry.export_name = attachment.get_info().canonical_name;
   sessions_.push_back(entry);
-  nbd::SharedBufferPool::EvictionWatch eviction;
-  buffer_pool_.watch_eviction(connection.get_socket(), eviction);
-  const Status status = co_await session.run();
+  const Status status = co_await front_end.run();
   const bool is_reconnecting = status.ok() && entry.is_reconnecting;
   // A writer that may return still makes a restore need --force.
-  gateway_attachment.set_suspended(!attachment.get_info().is_read_only &&
-                                   (is_reconnecting || eviction.has_occurred ||
-                                    is_connection_lost(connection.get_socket(), status)));
+  attachment.set_suspended(is_writable && (is_reconnecting || front_end.was_evicted() ||
+                                           is_connection_lost(link, status)));
   co_return status;
 }
 
@@ -168,7 +159,7 @@ Task<Status> Gateway::close_connections(std::string export_name) {
   spdlog::info("closing the connections of export={} on request", export_name);
   for (OpenSession& entry : closing_sessions) {
     entry.is_reconnecting = true;
-    entry.session->close_when_idle();
+    entry.front_end->close_when_idle();
   }
   while (!closing_sessions.empty()) co_await sleep_for(10ms);
   co_return Status();
@@ -182,7 +173,7 @@ Task<Result<exports::AttachResult>> Gateway::attach(exports::AttachRequest reque
   Result<std::unique_ptr<GatewayAttachment>> session = co_await open_session(std::move(request));
   if (absl::IsUnauthenticated(session.status())) co_return make_credential_error(session.status());
   VARVE_CO_RETURN_IF_ERROR(session.status());
-  co_return *std::move(session);
+  co_return exports::ForwardedSession{*std::move(session)};
 }
 
 Task<Result<std::unique_ptr<GatewayAttachment>>> Gateway::open_session(

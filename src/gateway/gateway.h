@@ -5,9 +5,9 @@
 #include "gateway/gateway_attachment.h"
 #include "gateway/gateway_router.h"
 #include "gateway/keeper_client.h"
+#include "gateway/nbd_front_end.h"
 #include "gateway/origin_table.h"
 #include "nbd/nbd_server.h"
-#include "nbd/nbd_session.h"
 
 namespace varve::gateway {
 
@@ -32,19 +32,18 @@ class Gateway : private exports::ExportProvider {
 
  private:
   struct OpenSession : ListHook {
-    nbd::NbdSession* session = nullptr;
+    NbdFrontEnd* front_end = nullptr;
     std::string_view export_name;
     bool is_reconnecting = false;
   };
 
   Task<Status> start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
-                             exports::Attachment& attachment);
+                             exports::Session& session);
   void join_floor(const Socket& socket, GatewayAttachment& attachment);
-  Task<> resume_session(std::unique_ptr<ReplayingSocket> socket);
+  Task<> resume_session(std::unique_ptr<Socket> socket, std::unique_ptr<KeptLink> link);
   // Returns an error with which every request of the connection must fail.
   Task<Status> join_kept_session(ReplayBuffer& buffer, nbd::ExportChoice join);
-  Task<Status> run_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
-                           exports::Attachment& attachment);
+  Task<Status> run_session(ClientLink& link, GatewayAttachment& attachment);
   Task<Status> close_connections(std::string export_name);
   Task<Result<std::unique_ptr<GatewayAttachment>>> open_session(exports::AttachRequest request);
 

@@ -5,7 +5,6 @@
 
 #include "exports/snapshot_session_id.h"
 #include "health/successors.h"
-#include "nbd/peer_close.h"
 
 namespace varve::gateway {
 namespace {
@@ -26,32 +25,23 @@ bool is_refusal(const Status& status) {
   return absl::IsNotFound(status) || absl::IsPermissionDenied(status);
 }
 
-Task<Status> request_detachment(nbd::NbdClient& client) {
-  const Status status = (co_await client.call({.command = nbd::NbdCommand::varve_detach})).status();
-  if (!absl::IsInvalidArgument(status)) co_return status;
-  // A node of cluster version 2 does not know the command.
-  client.request_disconnect();
-  const Status close_reason = co_await client.wait_until_closed();
-  co_return nbd::is_end_of_stream(close_reason) ? Status() : close_reason;
-}
-
-// client may be null. A lost detachment would leave a writer that counts as crashed, or keep a past
-// state pinned.
-Task<> detach_until_confirmed(GatewayRouter& router, std::unique_ptr<nbd::NbdClient> client,
+// connection may be null. A lost detachment would leave a writer that counts as crashed, or keep a
+// past state pinned.
+Task<> detach_until_confirmed(GatewayRouter& router, std::unique_ptr<OwnerConnection> connection,
                               nbd::ExportChoice resumption,
                               std::function<void()> handle_completion) {
   const Duration timeout = router.get_options().attempt_timeout;
   for (bool is_repeated = false;; is_repeated = true) {
-    if (client != nullptr && (co_await run_with_timeout(timeout, request_detachment(*client))).ok())
+    if (connection != nullptr && (co_await run_with_timeout(timeout, connection->detach())).ok())
       break;
-    client.reset();
+    connection.reset();
     if (resumption.extension->resumed_session_id.value() == 0) break;
     if (is_repeated) co_await sleep_for(detachment_retry_interval);
     Result<nbd::OpenedExport> opened = co_await router.open_export(resumption, true);
     if (!opened.ok()) break;
-    client = std::make_unique<nbd::NbdClient>(*std::move(opened));
+    connection = std::make_unique<OwnerConnection>(*std::move(opened));
   }
-  client.reset();
+  connection.reset();
   handle_completion();
 }
 
@@ -340,36 +330,74 @@ Task<Result<std::vector<std::string>>> GatewayRouter::list_exports() {
       [](nbd::ClientHandshake& handshake) { return handshake.list_exports(); });
 }
 
-void GatewayRouter::detach(std::unique_ptr<nbd::NbdClient> client, nbd::ExportChoice resumption,
-                           std::function<void()> handle_completion) {
-  if (client != nullptr) client->discard_handlers();
-  tasks_.spawn(detach_until_confirmed(*this, std::move(client), std::move(resumption),
+void GatewayRouter::detach(std::unique_ptr<OwnerConnection> connection,
+                           nbd::ExportChoice resumption, std::function<void()> handle_completion) {
+  tasks_.spawn(detach_until_confirmed(*this, std::move(connection), std::move(resumption),
                                       std::move(handle_completion)));
 }
 
-Task<> GatewayRouter::watch_routes() {
-  const Duration interval = options_.owner_watch.ping_interval;
-  for (MonotonicTime ping_time = MonotonicTime::min();;) {
-    co_await ticks_.sleep_at_least(interval);
-    const MonotonicTime now = runtime_.get_monotonic_time();
-    if (now >= ping_time) {
-      ping_time = now + idle_ping_interval;
-      ping_servers_and_update_metrics();
+// A wake-up costs as much as a request. So watch_routes runs a little early if the loop is awake
+// anyway, and its timer ends with the reply to a request that came alone.
+void GatewayRouter::set_pending(AttachmentRoute& route, bool has_pending_requests,
+                                MonotonicTime now) {
+  bool needs_watch = is_scan_due(now);
+  if (std::exchange(route.has_pending_requests, has_pending_requests) != has_pending_requests) {
+    if (has_pending_requests) {
+      route.last_progress_time = now;
+      ++pending_route_count_;
+      needs_watch |= !next_scan_time_;
+    } else if (--pending_route_count_ == 0) {
+      needs_watch |=
+          now - std::exchange(last_idle_time_, now) >= options_.owner_watch.ping_interval / 2;
     }
-    std::set<std::string> stalled_addresses;
-    for (AttachmentRoute& route : routes_) {
-      if ((route.has_pending_requests && now - route.last_progress_time >= interval) ||
-          (route.server != nullptr &&
-           route.server->get_unresponsive_duration() >= options_.relay_delay)) {
-        route.needs_check.notify_all();
-        if (route.server != nullptr && !route.server->has_recent_reply(interval))
-          stalled_addresses.insert(route.server->get_address());
-      }
-    }
-    // The first successor may have failed with the owner, and is then skipped without a delay.
-    for (const std::string& address : stalled_addresses)
-      get_server(list_successors(address).front()).request_ping();
   }
+  if (needs_watch) needs_watch_.notify_all();
+}
+
+bool GatewayRouter::is_scan_due(MonotonicTime now) const {
+  return next_scan_time_ && now >= *next_scan_time_ - options_.owner_watch.ping_interval / 4;
+}
+
+Task<> GatewayRouter::watch_routes() {
+  bool has_unresponsive_server = false;
+  for (MonotonicTime ping_time = runtime_.get_monotonic_time();;) {
+    co_await needs_watch_.wait_until(std::min(ping_time, next_scan_time_.value_or(ping_time)));
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    if (now >= ping_time || is_scan_due(now)) {
+      if (now >= ping_time) {
+        ping_time = now + idle_ping_interval;
+        ping_servers_and_update_metrics();
+      }
+      has_unresponsive_server = scan_routes(now);
+      next_scan_time_.reset();
+    }
+    if (pending_route_count_ == 0 && !has_unresponsive_server) {
+      next_scan_time_.reset();
+    } else if (!next_scan_time_) {
+      next_scan_time_ = now + options_.owner_watch.ping_interval;
+    }
+  }
+}
+
+bool GatewayRouter::scan_routes(MonotonicTime now) {
+  const Duration interval = options_.owner_watch.ping_interval;
+  bool has_unresponsive_server = false;
+  std::set<std::string> stalled_addresses;
+  for (AttachmentRoute& route : routes_) {
+    const Duration unresponsive_duration =
+        route.server != nullptr ? route.server->get_unresponsive_duration() : Duration::zero();
+    has_unresponsive_server |= unresponsive_duration > Duration::zero();
+    if ((route.has_pending_requests && now - route.last_progress_time >= interval) ||
+        unresponsive_duration >= options_.relay_delay) {
+      route.needs_check.notify_all();
+      if (route.server != nullptr && !route.server->has_recent_reply(interval))
+        stalled_addresses.insert(route.server->get_address());
+    }
+  }
+  // The first successor may have failed with the owner, and is then skipped without a delay.
+  for (const std::string& address : stalled_addresses)
+    get_server(list_successors(address).front()).request_ping();
+  return has_unresponsive_server;
 }
 
 // An idle attachment must follow a takeover too, or the new owner would not know of its client. The

@@ -5,8 +5,8 @@
 
 #include "gateway/gateway_metrics.h"
 #include "gateway/gateway_options.h"
+#include "gateway/owner_connection.h"
 #include "gateway/tick_follower.h"
-#include "nbd/nbd_client.h"
 #include "nbd/remote_server.h"
 #include "runtime/serial_writer_detector.h"
 
@@ -47,10 +47,12 @@ class GatewayRouter {
 
   // The route is watched until it is destroyed.
   void add_route(AttachmentRoute& route) { routes_.push_back(route); }
-  // Tells the server of client that its attachment will not be resumed. If the server does not
-  // confirm that, it repeats it on another connection, which it opens with resumption. client is
-  // null for an attachment without a connection. handle_completion is called last.
-  void detach(std::unique_ptr<nbd::NbdClient> client, nbd::ExportChoice resumption,
+  // Sets route.has_pending_requests. It must be false when the route is destroyed.
+  void set_pending(AttachmentRoute& route, bool has_pending_requests, MonotonicTime now);
+  // Tells the server of connection that its attachment will not be resumed. If the server does not
+  // confirm that, it repeats it on another connection, which it opens with resumption. connection
+  // is null for an attachment without a connection. handle_completion is called last.
+  void detach(std::unique_ptr<OwnerConnection> connection, nbd::ExportChoice resumption,
               std::function<void()> handle_completion);
   // Bounds the checks of owners that respond to pings. Those of all disks at once would prolong the
   // overload that has made the owners slow.
@@ -95,6 +97,9 @@ class GatewayRouter {
                                                                   Duration response_timeout,
                                                                   std::string known_owner_address);
   Task<> watch_routes();
+  bool is_scan_due(MonotonicTime now) const;
+  // Returns true if the server of a route is unresponsive.
+  bool scan_routes(MonotonicTime now);
   void ping_servers_and_update_metrics();
   Task<> refresh_server_list();
 
@@ -106,6 +111,11 @@ class GatewayRouter {
   nbd::RemoteServers servers_;
   std::vector<std::string> discovered_addresses_;
   IntrusiveList<AttachmentRoute> routes_;
+  size_t pending_route_count_ = 0;
+  MonotonicTime last_idle_time_;  // When pending_route_count_ last fell to zero.
+  // Empty while no route needs to be watched closely.
+  std::optional<MonotonicTime> next_scan_time_;
+  Condition needs_watch_;
   std::set<Resumption> pending_resumptions_;
   bool is_server_list_suspect_ = false;
   GatewayMetrics metrics_;

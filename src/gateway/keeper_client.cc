@@ -17,6 +17,10 @@ namespace {
 
 constexpr Duration retry_delay = 1s;
 constexpr Duration memory_release_interval = 10s;
+// A page fault costs more than forwarding the page, so each area of a buffer keeps this much unused
+// memory, unless all buffers together have more than max_idle_memory_size.
+constexpr uint64_t max_idle_area_size = mebibyte;
+constexpr uint64_t max_idle_memory_size = 128 * mebibyte;
 
 Status make_keeper_error(std::string_view action, int error_number = errno) {
   return make_error(StatusCode::kUnavailable, "cannot {} the keeper: {}", action,
@@ -76,18 +80,12 @@ KeeperClient::KeeperClient(UringRuntime& runtime, std::string name,
   tasks_.spawn(release_unused_memory());
 }
 
-Result<ReplayBuffer*> KeeperClient::keep_connection(nbd::NbdConnection& connection,
-                                                    const exports::ExportInfo& info,
-                                                    const nbd::ExportChoice& choice) {
-  VARVE_ASSIGN_OR_RETURN(
-      auto buffer,
-      ReplayBuffer::create(info, choice, connection.get_reader().get_buffered_bytes()));
-  auto socket = std::make_unique<ReplayingSocket>(runtime_, connection.take_socket(),
-                                                  std::move(buffer), blocked_input_budget_);
-  unsent_sockets_.push_back(*socket);
-  has_unsent_socket_.notify_all();
-  connection = nbd::NbdConnection(std::move(socket));
-  return &unsent_sockets_.back().get_buffer();
+std::unique_ptr<KeptLink> KeeperClient::keep_connection(Socket& socket,
+                                                        std::unique_ptr<ReplayBuffer> buffer) {
+  auto link = std::make_unique<KeptLink>(runtime_, socket, std::move(buffer));
+  unsent_links_.push_back(*link);
+  has_unsent_link_.notify_all();
+  return link;
 }
 
 Result<SharedDescriptor> KeeperClient::connect_to_keeper() {
@@ -141,9 +139,9 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
   }
   // Each failed attempt may have given the keeper this gateway's own connections.
   std::set<uint64_t> served_cookies;
-  for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
-    for (const ReplayingSocket& socket : *sockets)
-      served_cookies.insert(get_socket_cookie(*socket.get_descriptor()));
+  for (const auto* links : {&kept_links_, &unsent_links_}) {
+    for (const KeptLink& link : *links)
+      served_cookies.insert(get_socket_cookie(*link.get_descriptor()));
   }
   for (KeptConnection& connection : connections) {
     if (!served_cookies.insert(get_socket_cookie(*connection.socket)).second) continue;
@@ -155,10 +153,9 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
       spdlog::error("closing a connection of the previous gateway reason=\"{}\"", buffer.status());
       continue;
     }
-    auto socket = std::make_unique<ReplayingSocket>(runtime_, std::move(transport),
-                                                    *std::move(buffer), blocked_input_budget_);
-    kept_sockets_.push_back(*socket);
-    resume_connection_(std::move(socket));
+    auto link = std::make_unique<KeptLink>(runtime_, *transport, *std::move(buffer));
+    kept_links_.push_back(*link);
+    resume_connection_(std::move(transport), std::move(link));
   }
   end_resumption_();
   co_return Status();
@@ -167,11 +164,11 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
 // Never stops waiting for a running keeper.
 Task<> KeeperClient::send_connections(SharedDescriptor keeper) {
   while (true) {
-    while (unsent_sockets_.empty()) co_await has_unsent_socket_.wait();
-    const ReplayingSocket& socket = unsent_sockets_.front();
+    while (unsent_links_.empty()) co_await has_unsent_link_.wait();
+    const KeptLink& link = unsent_links_.front();
     if (send_kept_connection(*keeper,
-                             {socket.get_descriptor(), socket.get_buffer().get_memory_file()})) {
-      kept_sockets_.splice(kept_sockets_.end(), unsent_sockets_, unsent_sockets_.begin());
+                             {link.get_descriptor(), link.get_buffer().get_memory_file()})) {
+      kept_links_.splice(kept_links_.end(), unsent_links_, unsent_links_.begin());
     } else {
       co_await sleep_for(10ms);
     }
@@ -186,7 +183,7 @@ Task<Status> KeeperClient::wait_until_ended(SharedDescriptor keeper) {
 }
 
 Task<Status> KeeperClient::use_keeper() {
-  unsent_sockets_.splice(unsent_sockets_.end(), kept_sockets_);
+  unsent_links_.splice(unsent_links_.end(), kept_links_);
   VARVE_CO_ASSIGN_OR_RETURN(const SharedDescriptor keeper, connect_to_keeper());
   TaskGroup sender;
   sender.spawn(send_connections(keeper));
@@ -204,9 +201,14 @@ Task<> KeeperClient::maintain_keeper() {
 
 // Returns true if memory remains to be released.
 bool KeeperClient::release_memory_until(MonotonicTime deadline) {
-  for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
-    for (const ReplayingSocket& socket : *sockets) {
-      while (socket.get_buffer().release_unused_memory()) {
+  uint64_t allocated_size = 0;
+  for (const auto* links : {&kept_links_, &unsent_links_}) {
+    for (const KeptLink& link : *links) allocated_size += link.get_buffer().get_allocated_size();
+  }
+  for (const auto* links : {&kept_links_, &unsent_links_}) {
+    for (const KeptLink& link : *links) {
+      const uint64_t retained_size = allocated_size > max_idle_memory_size ? 0 : max_idle_area_size;
+      while (link.get_buffer().release_unused_memory(retained_size)) {
         if (runtime_.get_monotonic_time() >= deadline) return true;
       }
     }
@@ -218,8 +220,8 @@ bool KeeperClient::release_memory_until(MonotonicTime deadline) {
 Task<> KeeperClient::release_unused_memory() {
   while (true) {
     co_await sleep_for(memory_release_interval);
-    for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
-      for (const ReplayingSocket& socket : *sockets) socket.get_buffer().end_usage_period();
+    for (const auto* links : {&kept_links_, &unsent_links_}) {
+      for (const KeptLink& link : *links) link.get_buffer().end_usage_period();
     }
     while (release_memory_until(runtime_.get_monotonic_time() + 200us)) co_await sleep_for(2ms);
   }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "gateway/keeper_protocol.h"
-#include "gateway/replaying_socket.h"
+#include "gateway/kept_link.h"
 
 namespace varve::gateway {
 
@@ -9,17 +9,16 @@ namespace varve::gateway {
 // is none. Thread: the event loop of runtime.
 class KeeperClient {
  public:
-  using ConnectionHandler = std::function<void(std::unique_ptr<ReplayingSocket>)>;
+  // The link refers to the socket.
+  using ConnectionHandler = std::function<void(std::unique_ptr<Socket>, std::unique_ptr<KeptLink>)>;
 
   // resume_connection gets the connections of the previous gateway that had the same name, and
   // end_resumption is called after the last one.
   KeeperClient(UringRuntime& runtime, std::string name, ConnectionHandler resume_connection,
                std::function<void()> end_resumption);
 
-  // Gives connection, which has just entered the transmission phase, a ReplayingSocket.
-  Result<ReplayBuffer*> keep_connection(nbd::NbdConnection& connection,
-                                        const exports::ExportInfo& info,
-                                        const nbd::ExportChoice& choice);
+  // socket has just entered the transmission phase. It is kept until the link is destroyed.
+  std::unique_ptr<KeptLink> keep_connection(Socket& socket, std::unique_ptr<ReplayBuffer> buffer);
 
  private:
   Result<SharedDescriptor> connect_to_keeper();
@@ -36,12 +35,10 @@ class KeeperClient {
   const std::string name_;
   const ConnectionHandler resume_connection_;
   const std::function<void()> end_resumption_;
-  const std::shared_ptr<Semaphore> blocked_input_budget_ =
-      std::make_shared<Semaphore>(256 * mebibyte);
   std::vector<pid_t> started_pids_;
-  IntrusiveList<ReplayingSocket> kept_sockets_;
-  IntrusiveList<ReplayingSocket> unsent_sockets_;
-  Condition has_unsent_socket_;
+  IntrusiveList<KeptLink> kept_links_;
+  IntrusiveList<KeptLink> unsent_links_;
+  Condition has_unsent_link_;
   TaskGroup tasks_;
 };
 

@@ -115,11 +115,10 @@ Task<exports::Floor> OriginTable::read_former_floor(RecordedAttachment attachmen
         co_await router_.open_export(make_join_choice(attachment), true);
     if (!opened.ok()) co_return exports::Floor();
     nbd::ExportChoice resumption = GatewayAttachment::make_resumption_choice(opened->info);
-    auto client = std::make_unique<nbd::NbdClient>(*std::move(opened));
-    const Result<nbd::NbdReply> reply = co_await run_with_timeout(
-        former_floor_timeout, client->call({.command = nbd::NbdCommand::varve_refresh_floor}));
-    client->discard_handlers();
-    router_.detach(std::move(client), std::move(resumption), [] {});
+    auto connection = std::make_unique<OwnerConnection>(*std::move(opened));
+    const Result<OwnerReply> reply = co_await run_with_timeout(
+        former_floor_timeout, connection->call(nbd::NbdCommand::varve_refresh_floor));
+    router_.detach(std::move(connection), std::move(resumption), [] {});
     if (!is_transient_error(reply.status())) co_return reply.ok() ? reply->floor : exports::Floor();
   }
 }
@@ -333,7 +332,8 @@ bool OriginTable::has_client(const Candidate& candidate) {
 
 void OriginTable::discard_export(nbd::OpenedExport opened) {
   nbd::ExportChoice resumption = GatewayAttachment::make_resumption_choice(opened.info);
-  router_.detach(std::make_unique<nbd::NbdClient>(std::move(opened)), std::move(resumption), [] {});
+  router_.detach(std::make_unique<OwnerConnection>(std::move(opened)), std::move(resumption),
+                 [] {});
 }
 
 Task<Result<bool>> OriginTable::is_revoked(Candidate candidate) {

@@ -13,7 +13,7 @@ namespace {
 
 constexpr uint32_t format_version = 1;
 constexpr size_t request_header_size = sizeof(nbd::NbdRequestHeader);
-// A session stops reading before this, unless its client stops reading the replies.
+// A front end stops reading before this, unless it ignores the requests.
 constexpr uint64_t max_pending_size = 192 * mebibyte;
 constexpr uint64_t max_receive_size = 256 * kibibyte;
 // The input is compacted when it extends this many times as far as its pending bytes need.
@@ -21,13 +21,11 @@ constexpr uint64_t compaction_ratio = 4;
 // Only the pages in use take memory.
 constexpr uint64_t header_capacity = 64 * kibibyte;
 constexpr uint64_t input_capacity = (compaction_ratio + 2) * max_pending_size;
-// A session queues a little over two payloads: its pending reads, and as many bytes of other
-// replies. Half of the area is for the offsets of their requests.
 constexpr uint64_t output_capacity = 6 * uint64_t{max_payload_size};
 constexpr uint64_t memory_size = header_capacity + input_capacity + output_capacity;
 
 // The first byte of a stored request is that of its magic number while it is pending, one of these,
-// or the NBD error with which it was refused.
+// or the NBD error with which it was refused under a gateway of cluster version 2.
 constexpr std::byte pending_mark{nbd::nbd_request_magic >> 24};
 constexpr std::byte completed_mark{0xfe};
 constexpr std::byte gap_mark{0xff};  // No request; the cookie is the number of the next one.
@@ -77,10 +75,14 @@ struct ReplayBuffer::Header {
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
                                                            const nbd::ExportChoice& choice,
-                                                           ByteSpan early_input) {
-  SharedDescriptor file = adopt_descriptor(::memfd_create("varve-replay-buffer", MFD_CLOEXEC));
-  if (!file->is_valid() || ::ftruncate(file->get_number(), memory_size) != 0)
-    return make_memory_error();
+                                                           ByteSpan early_input,
+                                                           Lifetime lifetime) {
+  SharedDescriptor file;
+  if (lifetime == Lifetime::until_closed) {
+    file = adopt_descriptor(::memfd_create("varve-replay-buffer", MFD_CLOEXEC));
+    if (!file->is_valid() || ::ftruncate(file->get_number(), memory_size) != 0)
+      return make_memory_error();
+  }
   VARVE_ASSIGN_OR_RETURN(std::unique_ptr<ReplayBuffer> buffer, map_memory(std::move(file)));
   Header& header = *buffer->header_ = {
       .disk_id = info.disk_id,
@@ -95,7 +97,7 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::Export
       .has_named_attachment = exports::AttachmentName::has_attachment(choice.export_name)};
   info.canonical_name.copy(header.canonical_name.data(), nbd::nbd_max_string_size);
   copy_bytes(early_input, buffer->input_);
-  buffer->get_state().input_end = early_input.size();
+  buffer->input_end_ = buffer->get_state().input_end = early_input.size();
   header.first_unparsed_number = buffer->next_number_ = buffer->get_state().first_number;
   return buffer;
 }
@@ -112,8 +114,10 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::reopen(SharedDescriptor memo
   buffer->mark_completed_requests();
   buffer->next_number_ = state.first_number;
   buffer->first_unmarked_number_ = buffer->header_->first_unparsed_number;
-  buffer->taken_offset_ = buffer->next_request_offset_ = state.input_begin;
-  buffer->replayed_end_ = buffer->get_input_end();
+  buffer->next_request_offset_ = state.input_begin;
+  buffer->replayed_end_ = buffer->input_end_ = state.input_end + state.receive.msg_len;
+  buffer->output_end_ = state.output_end;
+  buffer->unsent_size_ = state.output_end - state.output_begin - state.send.msg_len;
   buffer->header_->number_bounds.last_sent = buffer->find_last_received_number();
   // The pages of each area are a prefix of it. Releasing its whole capacity takes 5,000 steps.
   struct stat attributes{};
@@ -125,8 +129,9 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::reopen(SharedDescriptor memo
 }
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::map_memory(SharedDescriptor memory_file) {
-  void* memory = ::mmap(nullptr, memory_size, PROT_READ | PROT_WRITE, MAP_SHARED,
-                        memory_file->get_number(), 0);
+  const int flags = MAP_SHARED | (memory_file != nullptr ? 0 : MAP_ANONYMOUS | MAP_NORESERVE);
+  void* memory = ::mmap(nullptr, memory_size, PROT_READ | PROT_WRITE, flags,
+                        memory_file != nullptr ? memory_file->get_number() : -1, 0);
   if (memory == MAP_FAILED) return make_memory_error();
   ::madvise(memory, memory_size, MADV_DONTDUMP);  // A core dump would allocate every page.
   return std::unique_ptr<ReplayBuffer>(
@@ -134,10 +139,10 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::map_memory(SharedDescriptor 
 }
 
 ReplayBuffer::ReplayBuffer(SharedDescriptor memory_file, std::byte* memory)
-    : memory_file_(std::move(memory_file)),
-      header_(reinterpret_cast<Header*>(memory)),
+    : header_(reinterpret_cast<Header*>(memory)),
       input_(memory + header_capacity),
-      output_(input_ + input_capacity) {}
+      output_(input_ + input_capacity),
+      memory_file_(std::move(memory_file)) {}
 
 ReplayBuffer::~ReplayBuffer() { ::munmap(header_, memory_size); }
 
@@ -191,10 +196,17 @@ ReplayBuffer::State& ReplayBuffer::get_state() const {
 }
 
 ReplayBuffer::State& ReplayBuffer::prepare_state() {
-  State& state = header_->states[header_->state_index ^ 1] = get_state();
-  state.input_end += std::exchange(state.receive.msg_len, 0);
-  state.output_begin += std::exchange(state.send.msg_len, 0);
+  const State& valid_state = get_state();
+  State& state = header_->states[header_->state_index ^ 1];
+  state.first_number = valid_state.first_number;
+  state.input_begin = valid_state.input_begin;
+  state.input_end = input_end_;
+  state.output_begin = output_end_ - unsent_size_;
+  state.output_end = output_end_;
   state.completed_count = 0;
+  state.sent_ahead_size = valid_state.sent_ahead_size;
+  state.is_discarding = valid_state.is_discarding;
+  state.receive.msg_len = state.send.msg_len = 0;
   return state;
 }
 
@@ -206,24 +218,20 @@ void ReplayBuffer::commit_state() {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
-uint64_t ReplayBuffer::get_input_end() const {
-  return get_state().input_end + get_state().receive.msg_len;
-}
-
 nbd::NbdRequestHeader& ReplayBuffer::get_request_header(uint64_t offset) const {
   return *reinterpret_cast<nbd::NbdRequestHeader*>(input_ + offset);
 }
 
-ReplayBuffer::Request* ReplayBuffer::find_pending_request(uint64_t number) {
+ReplayBuffer::Request& ReplayBuffer::get_pending_request(uint64_t number) {
   const auto request = std::ranges::lower_bound(requests_, number, {}, &Request::number);
-  const bool is_found = request != requests_.end() && request->number == number;
-  return is_found && request->is_pending ? &*request : nullptr;
+  VARVE_CHECK(request != requests_.end() && request->number == number && request->is_pending,
+              "request number={} is not pending", number);
+  return *request;
 }
 
 uint64_t ReplayBuffer::find_last_received_number() const {
   uint64_t next_number = get_state().first_number;
-  for (uint64_t offset = get_state().input_begin;
-       offset + request_header_size <= get_input_end();) {
+  for (uint64_t offset = get_state().input_begin; offset + request_header_size <= input_end_;) {
     const nbd::NbdRequestHeader& header = get_request_header(offset);
     next_number = input_[offset] == gap_mark ? std::max<uint64_t>(header.cookie, next_number)
                                              : next_number + 1;
@@ -246,30 +254,53 @@ RequestNumberBounds& ReplayBuffer::get_number_bounds() { return header_->number_
 bool ReplayBuffer::has_input_space() const { return pending_size_ < max_pending_size; }
 
 bool ReplayBuffer::may_have_more_input() const {
-  return next_request_offset_ > get_input_end() ||
-         get_state().receive.msg_len >= max_receive_size / 4;
+  return !is_request_whole() || last_receive_size_ >= max_receive_size / 4;
+}
+
+// Returns the valid state, whose count of received bytes is zero.
+ReplayBuffer::State& ReplayBuffer::prepare_input() {
+  replayed_end_ = 0;
+  if (input_end_ > compaction_ratio * (pending_size_ + request_header_size)) {
+    compact_input();
+  } else if (get_state().receive.msg_len > 0) {
+    prepare_state();
+    commit_state();
+  }
+  return get_state();
+}
+
+void ReplayBuffer::record_input(size_t size) {
+  last_receive_size_ = size;
+  input_end_ += size;
+  received_size_ += size;
+  used_sizes_[0] = std::max(used_sizes_[0], input_end_);
 }
 
 bool ReplayBuffer::receive_input(int socket) {
-  replayed_end_ = 0;
-  if (get_input_end() > compaction_ratio * (pending_size_ + request_header_size)) compact_input();
-  State& state = prepare_state();
-  commit_state();
-  iovec vector{input_ + state.input_end, max_receive_size};
+  State& state = prepare_input();
+  iovec vector{input_ + input_end_, max_receive_size};
   errno = ENOBUFS;
-  if (state.input_end + max_receive_size > input_capacity) return false;
+  if (input_end_ + max_receive_size > input_capacity) return false;
   state.receive.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
   if (::recvmmsg(socket, &state.receive, 1, MSG_DONTWAIT, nullptr) < 0) return false;
-  used_sizes_[0] = std::max(used_sizes_[0], get_input_end());
+  record_input(state.receive.msg_len);
   errno = 0;
   return state.receive.msg_len > 0;
+}
+
+void ReplayBuffer::append_input(ByteSpan bytes) {
+  State& state = prepare_input();
+  VARVE_CHECK(input_end_ + bytes.size() <= input_capacity, "input_end={} size={}", input_end_,
+              bytes.size());
+  copy_bytes(bytes, input_ + input_end_);
+  record_input(state.receive.msg_len = bytes.size());
 }
 
 // The copy overlaps nothing that the committed state refers to. If that rules out the start of the
 // area, it goes to the end, and the next call moves it to the start.
 void ReplayBuffer::compact_input() {
   replayed_end_ = 0;
-  std::erase_if(requests_, [](const Request& request) { return !request.is_pending; });
+  requests_.erase_if([](const Request& request) { return !request.is_pending; });
   State& state = prepare_state();
   const uint64_t max_size = pending_size_ + (requests_.size() + 1) * request_header_size;
   const uint64_t old_end = state.input_end;
@@ -290,73 +321,54 @@ void ReplayBuffer::compact_input() {
   for (Request& request : requests_)
     request.offset = append_request(request.number, request.offset, request.size);
   if (next_request_offset_ > old_end) {
-    taken_offset_ = end;
     next_request_offset_ += end - old_end;
   } else {
-    taken_offset_ = next_request_offset_ =
-        append_request(next_number_, next_request_offset_, request_header_size);
+    next_request_offset_ = append_request(next_number_, next_request_offset_, request_header_size);
   }
-  state.input_end = end;
+  input_end_ = state.input_end = end;
   commit_state();
 }
 
-nbd::NbdRequestHeader ReplayBuffer::make_numbered_header(const Request& request) const {
-  nbd::NbdRequestHeader header = get_request_header(request.offset);
-  header.cookie = request.number;
-  if (request.is_refused) header.magic = nbd::nbd_request_magic;
+std::optional<nbd::NbdRequestHeader> ReplayBuffer::peek_request() {
+  while (!has_untaken_request_) {
+    if (!try_parse_request()) return std::nullopt;
+  }
+  nbd::NbdRequestHeader header = get_request_header(requests_.back().offset);
+  if (requests_.back().is_refused) header.magic = nbd::nbd_request_magic;
   return header;
 }
 
-bool ReplayBuffer::offer_requests(RequestHandler start_request) {
-  while (taken_offset_ < get_input_end()) {
-    if (taken_offset_ == next_request_offset_) {
-      if (!try_parse_request()) break;
-      continue;
-    }
-    const Request& request = requests_.back();
-    if (taken_offset_ != request.offset || next_request_offset_ > get_input_end() ||
-        !start_request(
-            make_numbered_header(request),
-            ByteSpan(input_ + request.offset, request.size).subspan(request_header_size))) {
-      return true;
-    }
-    taken_offset_ = next_request_offset_;
-  }
-  return false;
+Status ReplayBuffer::get_earlier_refusal() {
+  const Request& request = requests_.back();
+  if (!request.is_refused) return {};
+  return nbd::decode_nbd_error(static_cast<uint32_t>(input_[request.offset]),
+                               "the write was refused before the gateway restarted");
 }
 
-size_t ReplayBuffer::take_input(MutableByteSpan destination) {
-  size_t size = 0;
-  while (size < destination.size() && taken_offset_ < get_input_end()) {
-    if (taken_offset_ == next_request_offset_) {
-      if (!try_parse_request()) break;
-      continue;
-    }
-    const Request& request = requests_.back();
-    const nbd::NbdRequestHeader header = make_numbered_header(request);
-    ByteSpan bytes(input_ + taken_offset_,
-                   std::min(next_request_offset_, get_input_end()) - taken_offset_);
-    if (const uint64_t taken_size = taken_offset_ - request.offset; taken_size < sizeof(header)) {
-      bytes = get_object_bytes(header).subspan(taken_size);
-    }
-    bytes = bytes.first(std::min(bytes.size(), destination.size() - size));
-    copy_bytes(bytes, destination.data() + size);
-    size += bytes.size();
-    taken_offset_ += bytes.size();
-  }
-  return size;
+uint64_t ReplayBuffer::take_request() {
+  has_untaken_request_ = false;
+  return requests_.back().number;
+}
+
+const nbd::NbdRequestHeader& ReplayBuffer::get_header(uint64_t number) {
+  return get_request_header(get_pending_request(number).offset);
+}
+
+ByteSpan ReplayBuffer::get_payload(uint64_t number) {
+  const Request& request = get_pending_request(number);
+  return ByteSpan(input_ + request.offset, request.size).subspan(request_header_size);
 }
 
 bool ReplayBuffer::try_parse_request() {
   const uint64_t offset = next_request_offset_;
-  if (get_input_end() - offset < request_header_size) return false;
+  if (input_end_ - offset < request_header_size) return false;
   nbd::NbdRequestHeader& header = get_request_header(offset);
   const bool is_replayed = offset + request_header_size <= replayed_end_;
   const bool is_marked = is_replayed && input_[offset] != pending_mark &&
                          (header.magic ^ nbd::nbd_request_magic) << 8 == 0 &&
                          next_number_ < first_unmarked_number_ &&
                          (input_[offset] != gap_mark || header.cookie <= first_unmarked_number_);
-  // The session closes the connection at a wrong magic number, which must never pass for a mark.
+  // The front end closes the connection at a wrong magic number, which must never pass for a mark.
   const bool is_valid = is_marked || header.magic == nbd::nbd_request_magic;
   if (!is_valid) header.magic = 0;
   if (is_valid && get_payload_size(header) > max_payload_size && !discard_oversized_payload())
@@ -366,12 +378,12 @@ bool ReplayBuffer::try_parse_request() {
   if (is_marked && input_[offset] >= completed_mark && next_request_offset_ <= replayed_end_) {
     next_number_ = input_[offset] == gap_mark ? std::max<uint64_t>(header.cookie, next_number_)
                                               : next_number_ + 1;
-    taken_offset_ = next_request_offset_;
     return true;
   }
   if (is_replayed) last_replayed_number_ = next_number_;
   requests_.push_back(
       {.number = next_number_++, .offset = offset, .size = size, .is_refused = is_marked});
+  has_untaken_request_ = true;
   pending_size_ += size;
   std::atomic_signal_fence(std::memory_order_seq_cst);
   if (!is_replayed || next_number_ > first_unmarked_number_)
@@ -388,7 +400,7 @@ bool ReplayBuffer::discard_oversized_payload() {
   const uint64_t payload_offset = next_request_offset_ + request_header_size;
   State& state = prepare_state();
   const uint64_t size = std::min(state.input_end - payload_offset, header.length - discarded_size_);
-  state.input_end -= size;
+  input_end_ = state.input_end -= size;
   std::memmove(input_ + payload_offset, input_ + payload_offset + size,
                state.input_end - payload_offset);
   discarded_size_ += size;
@@ -402,92 +414,94 @@ bool ReplayBuffer::discard_oversized_payload() {
 
 size_t ReplayBuffer::get_sent_ahead_size() const { return get_state().sent_ahead_size; }
 
-bool ReplayBuffer::has_output() const {
-  const State& state = get_state();
-  return state.output_begin + state.send.msg_len < state.output_end;
-}
-
-Status ReplayBuffer::add_output(const BufferChain& chain) {
-  const uint64_t size = reply_prefix_.size() + get_total_size(chain);
-  if (2 * size > output_capacity) {
-    return make_error(StatusCode::kUnavailable, "the replies have size={}, above max_size={}", size,
-                      output_capacity / 2);
-  }
-  std::byte* end = copy_bytes(to_bytes(reply_prefix_), output_);
-  for (const Buffer& piece : chain) end = copy_bytes(piece, end);
-
-  State& state = prepare_state();
-  uint64_t offset = 0;
-  while (size - offset > sizeof(nbd::Big32)) {
-    // A chunk has its cookie at the same offset.
-    auto& reply = *reinterpret_cast<nbd::NbdSimpleReply*>(output_ + offset);
-    Request* const request = find_pending_request(reply.cookie);
-    if (request == nullptr) {
-      return make_error(StatusCode::kUnavailable, "request number={} is not pending",
-                        reply.cookie.value());
-    }
-    const nbd::NbdRequestHeader& header = get_request_header(request->offset);
-    reply.cookie = header.cookie;
-    if (reply.magic == nbd::nbd_chunk_magic) {
-      offset += sizeof(nbd::NbdChunkHeader) +
-                ByteReader({output_ + offset, size - offset}).read<nbd::NbdChunkHeader>().length;
-    } else {
-      const bool has_data = header.command == get_value(nbd::NbdCommand::read) && reply.error == 0;
-      offset += sizeof(reply) + (has_data ? header.length.value() : 0);
-    }
-    request->is_pending = false;
-    pending_size_ -= request->size;
-    end = copy_bytes(get_object_bytes(request->offset), end);
-    ++state.completed_count;
-  }
-  reply_prefix_ = to_string_view({output_ + offset, size - offset});
-  state.output_begin = std::min<uint64_t>(state.sent_ahead_size, size);
-  state.output_end = size;
-  state.sent_ahead_size =
-      std::max<size_t>(offset == 0 ? state.sent_ahead_size : 0, reply_prefix_.size());
+// The copy overlaps nothing that the valid state refers to.
+void ReplayBuffer::compact_output(size_t reply_size) {
+  const uint64_t begin = output_end_ - unsent_size_;
+  const bool is_worthwhile =
+      begin >= compaction_ratio * unsent_size_ || output_end_ + reply_size > output_capacity / 2;
+  if (begin == 0 || begin < unsent_size_ || !is_worthwhile) return;
+  copy_bytes(get_unsent_output(), output_);
+  output_end_ = unsent_size_;
+  prepare_state();
   commit_state();
-  mark_completed_requests();
-  used_sizes_[1] = std::max<uint64_t>(used_sizes_[1], end - output_);
-  return {};
 }
 
-void ReplayBuffer::mark_completed_requests() {
-  const State& state = get_state();
-  ByteReader offsets({output_ + state.output_end, state.completed_count * sizeof(uint64_t)});
-  while (offsets.get_remaining_size() > 0) input_[offsets.read<uint64_t>()] = completed_mark;
+MutableByteSpan ReplayBuffer::begin_reply(ByteSpan header, size_t data_size) {
+  header = header.subspan(get_sent_ahead_size());
+  compact_output(header.size() + data_size);
+  open_reply_end_ = output_end_ + header.size() + data_size;
+  const uint64_t used_size = open_reply_end_ + sizeof(Request::offset);
+  VARVE_CHECK(used_size <= output_capacity, "the replies have size={}", used_size);
+  used_sizes_[1] = std::max(used_sizes_[1], used_size);
+  return {copy_bytes(header, output_ + output_end_), data_size};
 }
 
-bool ReplayBuffer::send_output(int socket) {
+void ReplayBuffer::finish_reply(uint64_t number) {
+  Request& request = get_pending_request(number);
+  request.is_pending = false;
+  pending_size_ -= request.size;
+  unsent_size_ += open_reply_end_ - output_end_;
+  output_end_ = std::exchange(open_reply_end_, 0);
   State& state = prepare_state();
+  state.sent_ahead_size = 0;
+  // The oldest request needs no mark, since it leaves the valid range.
+  if (&request != &requests_.front()) {
+    copy_bytes(get_object_bytes(request.offset), output_ + output_end_);
+    state.completed_count = 1;
+  }
   for (; !requests_.empty() && !requests_.front().is_pending; requests_.pop_front()) {
     state.first_number = requests_.front().number + 1;
     state.input_begin = requests_.front().offset + requests_.front().size;
   }
   commit_state();
-  iovec vector{output_ + state.output_begin, state.output_end - state.output_begin};
+  if (state.completed_count > 0) mark_completed_requests();
+}
+
+// Afterwards the next reply can overwrite the offsets.
+void ReplayBuffer::mark_completed_requests() {
+  State& state = get_state();
+  ByteReader offsets({output_ + state.output_end, state.completed_count * sizeof(uint64_t)});
+  while (offsets.get_remaining_size() > 0) input_[offsets.read<uint64_t>()] = completed_mark;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  state.completed_count = 0;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+void ReplayBuffer::append_byte_ahead(std::byte byte) {
+  output_[output_end_++] = byte;
+  ++unsent_size_;
+  ++prepare_state().sent_ahead_size;
+  commit_state();
+}
+
+bool ReplayBuffer::send_output(int socket) {
+  if (get_state().send.msg_len > 0) {
+    prepare_state();
+    commit_state();
+  }
+  State& state = get_state();
+  iovec vector{output_ + state.output_begin, unsent_size_};
   state.send.msg_hdr = {.msg_iov = &vector, .msg_iovlen = 1};
-  return ::sendmmsg(socket, &state.send, 1, MSG_DONTWAIT | MSG_NOSIGNAL) > 0;
+  if (::sendmmsg(socket, &state.send, 1, MSG_DONTWAIT | MSG_NOSIGNAL) <= 0) return false;
+  unsent_size_ -= state.send.msg_len;
+  sent_size_ += state.send.msg_len;
+  return true;
 }
 
-void ReplayBuffer::record_refusal(uint64_t number, const Status& status) {
-  if (const Request* request = find_pending_request(number))
-    input_[request->offset] = static_cast<std::byte>(nbd::encode_nbd_error(status));
-}
-
-Status ReplayBuffer::get_refusal(uint64_t number) {
-  const Request* request = find_pending_request(number);
-  if (request == nullptr || !request->is_refused) return {};
-  return nbd::decode_nbd_error(static_cast<uint32_t>(input_[request->offset]),
-                               "the write was refused before the gateway restarted");
+void ReplayBuffer::skip_output(size_t size) {
+  get_state().send.msg_len += size;
+  unsent_size_ -= size;
+  sent_size_ += size;
 }
 
 uint64_t ReplayBuffer::get_used_size(size_t area_index) const {
-  const std::array current_sizes{get_input_end(), has_output() ? 2 * get_state().output_end : 0};
+  const std::array current_sizes{input_end_,
+                                 std::max(unsent_size_ > 0 ? output_end_ : 0, open_reply_end_)};
   return align_up(std::max(used_sizes_[area_index], current_sizes[area_index]), header_capacity);
 }
 
 void ReplayBuffer::end_usage_period() {
-  if (pending_size_ == 0 && taken_offset_ == get_input_end()) compact_input();
+  if (pending_size_ == 0 && next_request_offset_ == input_end_) compact_input();
   for (size_t index = 0; index < used_sizes_.size(); ++index) {
     retained_sizes_[index] = get_used_size(index);
     allocated_sizes_[index] = std::max(allocated_sizes_[index], retained_sizes_[index]);
@@ -495,12 +509,12 @@ void ReplayBuffer::end_usage_period() {
   }
 }
 
-bool ReplayBuffer::release_unused_memory() {
+bool ReplayBuffer::release_unused_memory(uint64_t retained_size) {
   constexpr uint64_t max_released_size = 256 * kibibyte;
   const std::array areas{input_, output_};
   for (size_t index = 0; index < areas.size(); ++index) {
     const uint64_t end = allocated_sizes_[index];
-    const uint64_t begin = std::max({retained_sizes_[index], get_used_size(index),
+    const uint64_t begin = std::max({retained_size, retained_sizes_[index], get_used_size(index),
                                      subtract_saturating(end, max_released_size)});
     if (begin >= end) continue;
     ::madvise(areas[index] + begin, end - begin, MADV_REMOVE);

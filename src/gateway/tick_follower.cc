@@ -42,13 +42,6 @@ void TickFollower::handle_server_tick(const nbd::ServerTick& tick) {
   }
 }
 
-Task<> TickFollower::sleep_at_least(Duration duration) {
-  const MonotonicTime deadline = runtime_.get_monotonic_time() + duration;
-  while (runtime_.get_monotonic_time() < deadline) {
-    co_await has_ticked_.wait_until(is_ticking() ? MonotonicTime::max() : deadline);
-  }
-}
-
 void TickFollower::update_write_rate(MonotonicTime now) {
   if (now - sample_start_time_ < sample_duration) return;
   period_ = std::exchange(sampled_period_, Duration::max());
@@ -81,7 +74,6 @@ Task<> TickFollower::run_ticks() {
 
 void TickFollower::send_held_writes() {
   holders_.clear_and_dispose([](Holder* holder) { holder->send_writes(); });
-  has_ticked_.notify_all();
 }
 
 }  // namespace varve::gateway

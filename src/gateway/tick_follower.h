@@ -24,8 +24,6 @@ class TickFollower {
   void add_holder(Holder& holder) {
     if (!holder.is_linked()) holders_.push_back(holder);
   }
-  // Ends at a tick if there are any, which saves a wake-up.
-  Task<> sleep_at_least(Duration duration);
   // For each write that may wait.
   void record_write() { ++write_count_; }
 
@@ -45,7 +43,6 @@ class TickFollower {
   uint64_t write_count_ = 0;
   bool has_enough_writes_ = false;
   IntrusiveList<Holder> holders_;
-  Condition has_ticked_;
   TaskGroup tasks_;
 };
 

@@ -6,11 +6,14 @@
 namespace varve::nbd {
 namespace {
 
-constexpr size_t max_frame_size = 128 * kibibyte;
 constexpr size_t max_window_size = 4 * mebibyte;
 // The window doubles if a quarter of it is consumed within the first, and halves after the second.
 constexpr Duration window_growth_interval = 20ms;
 constexpr Duration window_shrink_interval = 1s;
+// The peer takes credit for progress, so it is delayed no longer while input arrives.
+constexpr Duration max_credit_delay = 10ms;
+// Below the largest value of a frame.
+constexpr size_t max_grant_size = 15 * mebibyte;
 constexpr Duration close_delay = 100ms;
 
 }  // namespace
@@ -38,17 +41,54 @@ Task<Result<size_t>> Channel::receive(Buffer destination) {
     }
     input_.RemovePrefix(size);
   }
-  return_credit(size);
+  consumed_size_ += size;
+  return_credit();
   co_return size;
 }
 
-void Channel::return_credit(size_t consumed_size) {
-  consumed_size_ += consumed_size;
-  const size_t window_size = initial_channel_credit << window_permits_.size();
+// The receiver has a buffer for that input, so the sender need not wait for a round trip per
+// window.
+void Channel::expect_input(size_t size) {
+  const size_t missing_size = subtract_saturating(size, peer_credit_ + input_.size());
+  if (missing_size == 0 || has_open_window_) return;
+  const size_t granted_size = std::min(missing_size, max_grant_size);
+  advanced_credit_ += granted_size;
+  grant_credit(granted_size);
+}
+
+void Channel::open_window() {
+  has_open_window_ = true;
+  grant_credit(max_grant_size);
+}
+
+void Channel::grant_credit(size_t size) {
+  peer_credit_ += size;
+  write_frame(FrameType::credit, size);
+}
+
+// A reply follows most input, and credit that leaves alone would cost both sides a wake-up.
+void Channel::record_consumed_input(size_t size) {
+  consumed_size_ += size;
+  if (has_open_window_ || peer_credit_ < get_window_size() / 4) return return_credit();
+  if (consumed_size_ < get_window_size() / 4) return;
+  if (!credit_due_time_) credit_due_time_ = last_progress_time_;
+  if (last_progress_time_ - *credit_due_time_ >= max_credit_delay) return_credit();
+}
+
+void Channel::return_credit() {
+  credit_due_time_.reset();
+  if (has_open_window_) {
+    if (consumed_size_ >= max_grant_size / 4) grant_credit(std::exchange(consumed_size_, 0));
+    return;
+  }
+  const size_t window_size = get_window_size();
   if (consumed_size_ < window_size / 4 || connection_ == nullptr) return;
+  const size_t repaid_size = std::min(consumed_size_, advanced_credit_);
+  advanced_credit_ -= repaid_size;
+  consumed_size_ -= repaid_size;
   const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
   if (now - last_credit_time_ >= window_shrink_interval && !window_permits_.empty()) {
-    if (consumed_size_ < window_size / 2) return;
+    if (consumed_size_ < window_size / 2) return repaid_size > 0 ? report_progress() : void();
     consumed_size_ -= window_size / 2;
     window_permits_.pop_back();
   } else if (now - last_credit_time_ < window_growth_interval && window_size < max_window_size) {
@@ -58,8 +98,9 @@ void Channel::return_credit(size_t consumed_size) {
     }
   }
   last_credit_time_ = now;
-  peer_credit_ += consumed_size_;
-  write_frame(FrameType::credit, std::exchange(consumed_size_, 0));
+  const size_t granted_size = std::min(consumed_size_, max_grant_size);
+  consumed_size_ -= granted_size;
+  grant_credit(granted_size);
 }
 
 Status Channel::handle_data(ByteSpan bytes) {
@@ -69,9 +110,10 @@ Status Channel::handle_data(ByteSpan bytes) {
   }
   peer_credit_ -= bytes.size();
   last_progress_time_ = connection_->get_last_input_time();
-  if (consume_input_ && is_reader_waiting()) {
-    const size_t consumed_size = consume_input_(bytes);
-    return_credit(consumed_size);
+  if (sink_ != nullptr && received_size_ == 0 && input_.empty()) {
+    const size_t consumed_size = sink_->consume_input(bytes);
+    if (connection_ == nullptr) return {};
+    record_consumed_input(consumed_size);
     bytes = bytes.subspan(consumed_size);
     if (bytes.empty()) return {};
   }
@@ -94,14 +136,14 @@ Task<Status> Channel::send(BufferChain chain) {
   co_return output_size_ == 0 ? Status() : status_;
 }
 
-bool Channel::try_send(ByteSpan header, const Buffer& payload) {
-  const size_t size = header.size() + payload.size();
+bool Channel::try_send_message(ByteSpan header, std::span<Buffer> payload) {
+  const size_t size = header.size() + get_total_size(payload);
   if (connection_ == nullptr || size > std::min(credit_, max_frame_size) ||
       !connection_->can_write_data(size))
     return false;
   start_data_frame(size);
-  connection_->writer_.write_bytes(header);
-  if (!payload.empty()) connection_->writer_.write_buffer(payload);
+  connection_->output_.append_copy(header);
+  for (Buffer& piece : payload) connection_->output_.append_buffer(std::move(piece));
   return true;
 }
 
@@ -114,14 +156,43 @@ void Channel::write_output() {
     if (connection_->can_write_data(get_next_frame_size())) {
       write_data_frame();
     } else {
-      connection_->blocked_senders_.push_back(*this);
-      connection_->has_blocked_sender_.notify_all();
+      connection_->bulk_senders_.push_back(*this);
+      connection_->has_output_.notify_all();
     }
   }
 }
 
-void Channel::start_data_frame(size_t size) {
+void Channel::request_output() {
+  if (source_ == nullptr) return;
+  has_source_output_ = true;
+  if (connection_ == nullptr || is_linked() || credit_ < ChannelSource::min_output_size) return;
+  connection_->new_senders_.push_back(*this);
+  connection_->has_output_.notify_all();
+}
+
+bool Channel::take_turn(size_t max_size) {
+  if (output_size_ > 0) {
+    write_data_frame();
+    return get_next_frame_size() > 0;
+  }
+  if (source_ == nullptr) return false;
+  prepare_data_frame();
+  FrameQueue& output = connection_->output_;
+  const FrameQueue::FramePosition position = output.begin_data_frame(id_);
+  has_source_output_ = source_->write_output(output, std::min(credit_, max_size));
+  const size_t size = output.end_data_frame(position);
+  credit_ -= size;
+  sent_size_ += size;
+  return has_source_output_ && credit_ >= ChannelSource::min_output_size;
+}
+
+void Channel::prepare_data_frame() {
   if (has_carried_writes_) connection_->announce_tick();
+  if (credit_due_time_) return_credit();
+}
+
+void Channel::start_data_frame(size_t size) {
+  prepare_data_frame();
   write_frame(FrameType::data, size);
   credit_ -= size;
   sent_size_ += size;
@@ -140,7 +211,7 @@ void Channel::write_data_frame() {
       ++output_index_;
     }
     size -= piece.size();
-    connection_->writer_.write_buffer(std::move(piece));
+    connection_->output_.append_buffer(std::move(piece));
   }
   if (output_size_ == 0) is_written_.notify_all();
 }
@@ -174,7 +245,7 @@ Status Channel::handle_control_frame(const FrameHeader& frame) {
     case FrameType::credit:
       credit_ += frame.value;
       last_progress_time_ = connection_->get_last_input_time();
-      write_output();
+      has_source_output_ ? request_output() : write_output();
       return {};
     case FrameType::write_class:
       do_writes_wait_ = frame.value != 0;

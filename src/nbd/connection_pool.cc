@@ -20,8 +20,6 @@ Task<> send_ping(ClientHandshake handshake) { (co_await handshake.ping_server())
 }  // namespace
 
 Task<Result<ClientHandshake>> ConnectionPool::start_handshake(uint32_t thread_index) {
-  if (context_.runtime.get_monotonic_time() < next_multiplex_time_)
-    co_return co_await connect_unmultiplexed();
   const auto is_open = [](const Entry& entry) {
     return entry.connection && entry.connection->get_status().ok();
   };
@@ -33,7 +31,6 @@ Task<Result<ClientHandshake>> ConnectionPool::start_handshake(uint32_t thread_in
     tasks_.spawn(run_connection(thread_index, entry));
   }
   const Status status = co_await entry->connect_status.wait_for_value();
-  if (absl::IsUnimplemented(status)) co_return co_await connect_unmultiplexed();
   VARVE_CO_RETURN_IF_ERROR(status);
   if (!is_open(*entry))
     co_return make_error(StatusCode::kUnavailable, "address={} closed the connection", address_);
@@ -60,27 +57,17 @@ void ConnectionPool::retire_connections() {
 }
 
 MonotonicTime ConnectionPool::get_last_input_time() const {
-  MonotonicTime time = last_unmultiplexed_connect_time_;
+  MonotonicTime time = MonotonicTime::min();
   for (const auto& [thread_index, entry] : entries_) {
     if (entry->connection) time = std::max(time, entry->connection->get_last_input_time());
   }
   return time;
 }
 
-Task<Result<ClientHandshake>> ConnectionPool::connect() {
-  const Semaphore::Permit slot = co_await connect_slots_.acquire();
-  co_return co_await ClientHandshake::connect(context_.runtime, address_, context_.tls,
-                                              context_.cluster_id);
-}
-
-Task<Result<ClientHandshake>> ConnectionPool::connect_unmultiplexed() {
-  Result<ClientHandshake> handshake = co_await connect();
-  if (handshake.ok()) last_unmultiplexed_connect_time_ = context_.runtime.get_monotonic_time();
-  co_return handshake;
-}
-
 Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_index) {
-  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake, co_await connect());
+  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake,
+                            co_await ClientHandshake::connect(context_.runtime, address_,
+                                                              context_.tls, context_.cluster_id));
   co_return co_await handshake.enter_multiplexing(
       {.thread_index = thread_index, .gateway_id = context_.gateway_id});
 }
@@ -125,9 +112,6 @@ Task<> ConnectionPool::run_connection(uint32_t thread_index, std::shared_ptr<Ent
   Result<NbdConnection> transport =
       co_await run_with_timeout(connect_timeout, connect_multiplexed(thread_index));
   entry->connect_status.set_value(transport.status());
-  if (absl::IsUnimplemented(transport.status())) {
-    next_multiplex_time_ = context_.runtime.get_monotonic_time() + connect_timeout;
-  }
   if (!transport.ok()) co_return;
   MultiplexedConnection& connection =
       entry->connection.emplace(*std::move(transport), context_.window_budget);

@@ -25,32 +25,23 @@ class ConnectionPool {
       : context_(context), address_(std::move(address)) {}
 
   const std::string& get_address() const { return address_; }
-  // Returns a channel, or a connection of its own if the server cannot multiplex.
+  // The handshake is that of a new channel.
   Task<Result<ClientHandshake>> start_handshake() { return start_handshake(last_thread_index_); }
   // Follows the disk to its thread, so a Redirect names another node.
   Task<Result<OpenResult>> open_export(ExportChoice choice);
   // Later channels get new connections. TCP may not retransmit on the present ones for as long as
   // an outage has lasted.
   void retire_connections();
-  // Of the multiplexed connections that are not retired, and of the handshakes of the others.
+  // Of the connections that are not retired.
   MonotonicTime get_last_input_time() const;
-  // True while a further connection, such as that of a ping, would wait for earlier handshakes.
-  bool has_handshake_backlog() const {
-    return connect_slots_.get_used_count() >= max_connect_count;
-  }
 
  private:
-  // Hundreds of TLS handshakes at once would occupy the loop until every server seems unresponsive.
-  static constexpr uint64_t max_connect_count = 16;
-
   struct Entry {
     std::optional<MultiplexedConnection> connection;
     Future<Status> connect_status;
   };
 
   Task<Result<ClientHandshake>> start_handshake(uint32_t thread_index);
-  Task<Result<ClientHandshake>> connect();
-  Task<Result<ClientHandshake>> connect_unmultiplexed();
   Task<Result<NbdConnection>> connect_multiplexed(uint32_t thread_index);
   Task<> close_when_flow_is_lost(uint32_t thread_index, MultiplexedConnection& connection);
   Task<> run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry);
@@ -59,10 +50,6 @@ class ConnectionPool {
   const std::string address_;
   std::map<uint32_t, std::shared_ptr<Entry>> entries_;  // By thread index.
   uint32_t last_thread_index_ = 0;
-  // The server has refused to multiplex, and is not asked again before this time.
-  MonotonicTime next_multiplex_time_ = MonotonicTime::min();
-  MonotonicTime last_unmultiplexed_connect_time_ = MonotonicTime::min();
-  Semaphore connect_slots_{max_connect_count};
   TaskGroup tasks_;
 };
 

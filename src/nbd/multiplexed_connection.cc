@@ -21,9 +21,8 @@ MultiplexedConnection::MultiplexedConnection(NbdConnection connection, Semaphore
                                              ChannelHandler accept_channel)
     : connection_(std::move(connection)),
       window_budget_(window_budget),
-      accept_channel_(std::move(accept_channel)),
-      writer_(connection_.get_socket()) {
-  tasks_.spawn(schedule_blocked_senders());
+      accept_channel_(std::move(accept_channel)) {
+  tasks_.spawn(send_batches());
   tasks_.spawn(run_connection());
 }
 
@@ -47,11 +46,12 @@ Duration MultiplexedConnection::get_unresponsive_duration() const {
 
 void MultiplexedConnection::write_frame(FrameType type, uint32_t channel_id, uint32_t value) {
   first_unanswered_input_time_.reset();
-  writer_.write_bytes(get_object_bytes(FrameHeader{channel_id, type, value}));
+  output_.append_copy(get_object_bytes(FrameHeader{channel_id, type, value}));
+  has_output_.notify_all();
 }
 
 void MultiplexedConnection::announce_tick() {
-  if (!accept_channel_ || writer_.get_queued_size() > 0) return;
+  if (!accept_channel_ || get_queued_size() > 0) return;
   Runtime& runtime = Runtime::get_current();
   const DeferredInput& input = runtime.get_deferred_input();
   const Duration period = input.get_period();
@@ -63,7 +63,7 @@ void MultiplexedConnection::announce_tick() {
   } else if (input.is_active()) {
     return;  // The loop is late, which says nothing about its later ticks.
   }
-  writer_.write_bytes(get_object_bytes(frame));
+  output_.append_copy(get_object_bytes(frame));
 }
 
 void MultiplexedConnection::handle_tick_frame(const FrameHeader& frame) {
@@ -76,19 +76,50 @@ void MultiplexedConnection::handle_tick_frame(const FrameHeader& frame) {
 }
 
 bool MultiplexedConnection::can_write_data(size_t size) const {
-  if (size <= max_small_frame_size) return writer_.get_queued_size() < max_data_queue_size;
-  return blocked_senders_.empty() && writer_.get_queued_size() <= max_bulk_queue_size;
+  if (size <= max_small_frame_size) return get_queued_size() < max_data_queue_size;
+  return bulk_senders_.empty() && get_queued_size() < max_bulk_queue_size;
 }
 
-Task<> MultiplexedConnection::schedule_blocked_senders() {
+void MultiplexedConnection::give_turns() {
+  const auto give_turn = [this](IntrusiveList<Channel>& senders, size_t max_size) {
+    Channel& channel = senders.front();
+    senders.pop_front();
+    if (channel.take_turn(max_size)) bulk_senders_.push_back(channel);
+  };
+  while (!new_senders_.empty() && can_write_data(max_small_frame_size)) {
+    give_turn(new_senders_, can_write_data(Channel::max_frame_size) ? Channel::max_frame_size
+                                                                    : max_small_frame_size);
+  }
+  // A bulk sender has a turn in each batch, so that small frames cannot starve it.
+  for (bool is_first = true; !bulk_senders_.empty(); is_first = false) {
+    if (!is_first && get_queued_size() >= max_bulk_queue_size) break;
+    give_turn(bulk_senders_, Channel::max_frame_size);
+  }
+}
+
+// Nothing runs between the turns and the start of the send, so a source's bytes can be borrowed.
+Task<> MultiplexedConnection::send_batches() {
+  Socket& socket = connection_.get_socket();
+  auto* const sender = dynamic_cast<BorrowingSender*>(&socket);
+  const auto has_senders = [this] { return !new_senders_.empty() || !bulk_senders_.empty(); };
+  for (Status status; status.ok();) {
+    while (output_.get_size() == 0 && !has_senders()) co_await has_output_.wait();
+    co_await Scheduler::get_current().wait_for_end_of_iteration();
+    give_turns();
+    unfinished_send_size_ = output_.get_size();
+    if (unfinished_send_size_ == 0) continue;
+    std::optional<Task<Status>> remainder = output_.start_send(socket, sender);
+    if (remainder) status = co_await *remainder;
+    unfinished_send_size_ = 0;
+    has_sent_.notify_all();
+    if (has_senders()) co_await Scheduler::get_current().wait_for_next_iteration();
+  }
+  // The reader then fails too, after the input that has arrived.
+  socket.shutdown();
   while (true) {
-    while (blocked_senders_.empty()) co_await has_blocked_sender_.wait();
-    (co_await writer_.wait_for_queued_size(max_bulk_queue_size)).IgnoreError();
-    if (blocked_senders_.empty()) continue;
-    Channel& channel = blocked_senders_.front();
-    blocked_senders_.pop_front();
-    channel.write_data_frame();
-    channel.write_output();
+    output_.clear();
+    has_sent_.notify_all();
+    co_await has_output_.wait();
   }
 }
 
@@ -97,9 +128,7 @@ Task<> MultiplexedConnection::run_connection() { close(co_await receive_frames()
 Task<Status> MultiplexedConnection::receive_frames() {
   SocketReader& reader = connection_.get_reader();
   while (true) {
-    if (accept_channel_ && writer_.get_queued_size() > max_queue_size) {
-      VARVE_CO_RETURN_IF_ERROR(co_await writer_.wait_for_queued_size(max_queue_size));
-    }
+    while (accept_channel_ && get_queued_size() > max_queue_size) co_await has_sent_.wait();
     if (reader.get_buffered_bytes().size() < sizeof(FrameHeader)) {
       VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(FrameHeader)));
       record_input();
@@ -160,7 +189,9 @@ Channel* MultiplexedConnection::find_channel(uint32_t channel_id) const {
 void MultiplexedConnection::close(Status reason) {
   status_.Update(std::move(reason));
   const Status channel_status = absl::UnavailableError(status_.message());
-  while (!channels_.empty()) channels_.begin()->second->close(channel_status);
+  std::vector<std::pair<uint32_t, Channel*>> channels(channels_.begin(), channels_.end());
+  std::ranges::sort(channels);  // The order of a hash table differs between processes.
+  for (const auto& [id, channel] : channels) channel->close(channel_status);
   connection_.get_socket().shutdown();
   is_closed_.notify_all();
 }

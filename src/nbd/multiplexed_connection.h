@@ -1,12 +1,12 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include <functional>
 
 #include "nbd/channel.h"
 #include "nbd/nbd_connection.h"
-#include "runtime/socket_writer.h"
+#include "runtime/task_group.h"
 
 namespace varve::nbd {
 
@@ -56,7 +56,9 @@ class MultiplexedConnection {
   void announce_tick();
   void handle_tick_frame(const FrameHeader& frame);
   bool can_write_data(size_t size) const;
-  Task<> schedule_blocked_senders();
+  size_t get_queued_size() const { return output_.get_size() + unfinished_send_size_; }
+  void give_turns();
+  Task<> send_batches();
   Task<> run_connection();
   Task<Status> receive_frames();
   void record_input();
@@ -69,15 +71,19 @@ class MultiplexedConnection {
   TickHandler handle_tick_;
   Duration round_trip_time_{};
   uint64_t tick_frame_count_ = 0;
-  SocketWriter writer_;
-  absl::btree_map<uint32_t, Channel*> channels_;
+  FrameQueue output_;
+  size_t unfinished_send_size_ = 0;
+  Condition has_output_;
+  Condition has_sent_;
+  absl::flat_hash_map<uint32_t, Channel*> channels_;
   uint32_t last_channel_id_ = 0;
   std::optional<MonotonicTime> first_pending_open_time_;
   MonotonicTime last_input_time_ = Scheduler::get_current().get_monotonic_time();
   std::optional<MonotonicTime> first_unanswered_input_time_;  // Since the last written frame.
-  // The channels that wait to send a frame, in round-robin order.
-  IntrusiveList<Channel> blocked_senders_;
-  Condition has_blocked_sender_;
+  // The channels whose sources have got output since their last turn.
+  IntrusiveList<Channel> new_senders_;
+  // The channels that wait to send a further or a large frame, in round-robin order.
+  IntrusiveList<Channel> bulk_senders_;
   Status status_;
   Condition is_closed_;
   TaskGroup tasks_;

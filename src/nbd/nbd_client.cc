@@ -27,9 +27,6 @@ NbdClient::NbdClient(OpenedExport opened)
     : connection_(std::move(opened.connection)),
       writer_(connection_.get_socket()),
       info_(std::move(opened.info)) {
-  if (opened.channel != nullptr)
-    opened.channel->set_input_handler(
-        [this](ByteSpan bytes) { return apply_whole_replies(bytes); });
   tasks_.spawn(run_connection());
 }
 
@@ -46,15 +43,8 @@ void NbdClient::submit(NbdRequest request, ReplyHandler handler) {
                                 .cookie = cookie,
                                 .offset = request.offset,
                                 .length = request.length};
-  writer_.write_message(get_object_bytes(header), request.payload);
-}
-
-void NbdClient::send_floor(exports::Floor floor) {
-  if (!status_.ok()) return;
-  writer_.write_bytes(
-      get_object_bytes(NbdRequestHeader{.command = get_value(NbdCommand::varve_raise_floor),
-                                        .cookie = floor.checksum,
-                                        .offset = Big64(floor.time.time_since_epoch().count())}));
+  writer_.write_bytes(get_object_bytes(header));
+  writer_.write_buffer(std::move(request.payload));
 }
 
 Task<Result<NbdReply>> NbdClient::call(NbdRequest request) {
@@ -77,11 +67,6 @@ Task<Status> NbdClient::write(uint64_t offset, Buffer data) {
 Task<Status> NbdClient::wait_until_closed() {
   while (status_.ok()) co_await is_closed_.wait();
   co_return status_;
-}
-
-void NbdClient::discard_handlers() {
-  for (auto& [cookie, request] : pending_requests_)
-    request.handler = [](const Result<NbdReply>&) {};
 }
 
 void NbdClient::request_disconnect() {
@@ -110,12 +95,7 @@ Task<Status> NbdClient::receive_replies() {
   SocketReader& reader = connection_.get_reader();
   while (true) {
     // The size tests keep coroutine calls off the path of replies that are already buffered.
-    if (reader.get_buffered_bytes().empty()) {
-      is_awaiting_header_ = true;
-      const Status status = co_await reader.fill(1);
-      is_awaiting_header_ = false;
-      VARVE_CO_RETURN_IF_ERROR(status);
-    }
+    if (reader.get_buffered_bytes().empty()) VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(1));
     VARVE_CO_ASSIGN_OR_RETURN(const ReplyHeader header,
                               parse_reply_header(reader.get_buffered_bytes()));
     if (reader.get_buffered_bytes().size() < header.get_reply_size()) {
@@ -125,20 +105,6 @@ Task<Status> NbdClient::receive_replies() {
     reader.skip(header.header_size);
     VARVE_CO_RETURN_IF_ERROR(apply_reply(header, reader.take(header.payload_size)));
   }
-}
-
-size_t NbdClient::apply_whole_replies(ByteSpan bytes) {
-  size_t consumed_size = 0;
-  while (is_awaiting_header_ && status_.ok() && consumed_size < bytes.size()) {
-    const ByteSpan reply = bytes.subspan(consumed_size);
-    const Result<ReplyHeader> header = parse_reply_header(reply);
-    if (!header.ok() || reply.size() < header->get_reply_size()) break;
-    consumed_size += header->get_reply_size();
-    const ByteSpan payload = reply.subspan(header->header_size, header->payload_size);
-    status_ = apply_reply(*header, payload.empty() ? Buffer() : Buffer::copy_from(payload));
-    if (!status_.ok()) connection_.get_socket().shutdown();
-  }
-  return consumed_size;
 }
 
 Result<NbdClient::ReplyHeader> NbdClient::parse_reply_header(ByteSpan bytes) const {
@@ -216,9 +182,6 @@ Status NbdClient::apply_chunk(PendingRequest& request, NbdChunk type, const Buff
       const auto extent = reader.read<NbdExtent>();
       request.reply.extents.push_back({extent.length, (extent.state & nbd_state_zero) != 0});
     }
-  } else if (type == NbdChunk::varve_floor) {
-    const auto floor = reader.read<NbdFloor>();
-    request.reply.floor = {WallTime(Duration(floor.time_ns.value())), floor.checksum};
   } else if (type != NbdChunk::none) {
     return make_protocol_error(fmt::format("an unexpected chunk of type={}", type));
   }

@@ -24,7 +24,6 @@ struct NbdRequest {
 struct NbdReply {
   Buffer data;                                     // Of a read.
   std::vector<exports::AllocationExtent> extents;  // Of a block status request.
-  exports::Floor floor;  // Of a refresh, and of some writes after send_floor.
 };
 
 // A pipelined connection to one export of any NBD server. Requests leave in the order submitted,
@@ -54,9 +53,6 @@ class NbdClient {
   // may submit requests, but must not destroy the NbdClient.
   void submit(NbdRequest request, ReplyHandler handler);
 
-  // Applies to the writes that are submitted afterwards. Precondition: get_info().has_floors.
-  void send_floor(exports::Floor floor);
-
   // These submit when they are awaited. Cancelling one does not withdraw its request.
   Task<Result<NbdReply>> call(NbdRequest request);
   Task<Result<Buffer>> read(uint64_t offset, uint32_t length);
@@ -69,8 +65,6 @@ class NbdClient {
   void request_disconnect();
   // Also waits for that.
   Task<> disconnect();
-  // The replies to the pending requests will be ignored.
-  void discard_handlers();
 
  private:
   struct PendingRequest {
@@ -97,7 +91,6 @@ class NbdClient {
 
   Task<> run_connection();
   Task<Status> receive_replies();
-  size_t apply_whole_replies(ByteSpan bytes);
   // If bytes has only a part of a header, the result has only a lower bound of header_size.
   Result<ReplyHeader> parse_reply_header(ByteSpan bytes) const;
   Status apply_reply(const ReplyHeader& header, Buffer payload);
@@ -109,7 +102,6 @@ class NbdClient {
   exports::ExportInfo info_;
   absl::btree_map<uint64_t, PendingRequest> pending_requests_;  // By cookie.
   uint64_t last_cookie_ = 0;
-  bool is_awaiting_header_ = false;
   Status status_;
   // Notified when status_ is set, and for each request that is submitted afterwards.
   Condition is_closed_;

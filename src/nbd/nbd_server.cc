@@ -25,8 +25,8 @@ struct Client {
 };
 
 // What serves a client's choice of export.
-using Route =
-    std::variant<std::unique_ptr<exports::Attachment>, exports::LocalOwner, OpenedExport, Redirect>;
+using Route = std::variant<std::unique_ptr<exports::Attachment>, exports::ForwardedSession,
+                           exports::LocalOwner, OpenedExport, Redirect>;
 
 exports::AttachRequest make_attach_request(const ExportChoice& choice,
                                            const rpc::PeerIdentity& peer) {
@@ -72,6 +72,12 @@ Task<Status> wait_for_revocation(exports::GrantUse& grant, exports::Attachment* 
   co_await grant.wait_until_revoked();
   if (attachment != nullptr && attachment->get_info().is_read_only) attachment->detach();
   co_return absl::AbortedError("the client's grant of this disk was revoked");
+}
+
+Task<Status> accept_session(ServerHandshake& handshake, const exports::Session& session) {
+  VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(session.get_info()));
+  if (exports::TrackedSession* tracker = session.get_tracker()) tracker->record_reply();
+  co_return Status();
 }
 
 prometheus::Gauge& get_connection_gauge(const std::string& mode) {
@@ -181,12 +187,13 @@ class NbdServer::Worker {
                   owners_.get_server(owner->address));
       co_return co_await run_while_granted(grant.get(), "relayed", relay.run());
     }
-    exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
-    VARVE_CO_RETURN_IF_ERROR(co_await handshake.accept_choice(attachment.get_info()));
-    if (exports::TrackedSession* tracker = attachment.get_tracker()) tracker->record_reply();
-    if (thread_.run_session)
+    if (const auto* forwarded = std::get_if<exports::ForwardedSession>(&route)) {
+      VARVE_CO_RETURN_IF_ERROR(co_await accept_session(handshake, *forwarded->session));
       co_return co_await thread_.run_session(handshake.get_connection(), handshake.get_choice(),
-                                             attachment);
+                                             *forwarded->session);
+    }
+    exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
+    VARVE_CO_RETURN_IF_ERROR(co_await accept_session(handshake, attachment));
     handshake.get_connection().get_socket().allow_deferred_input();
     const auto grant =
         ExportAccess(thread_, handshake.get_peer()).use_grant(attachment.get_info().disk_id);
@@ -259,6 +266,8 @@ class NbdServer::Worker {
     if (auto* attachment = std::get_if<std::unique_ptr<exports::Attachment>>(&result)) {
       co_return std::move(*attachment);
     }
+    if (auto* forwarded = std::get_if<exports::ForwardedSession>(&result))
+      co_return std::move(*forwarded);
     if (const auto* local_owner = std::get_if<exports::LocalOwner>(&result)) {
       if (handshake.get_channel_origin() == nullptr) co_return *local_owner;
       co_return Redirect{.thread_index = local_owner->thread_index};

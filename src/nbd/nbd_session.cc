@@ -6,23 +6,18 @@
 #include "base/safety_rule.h"
 #include "nbd/request_validation.h"
 #include "runtime/combinators.h"
-#include "runtime/unix_peer.h"
+#include "runtime/socket_error.h"
 
 namespace varve::nbd {
 namespace {
 
-constexpr size_t max_extent_count = 8192;
 // Accounts for the state of a query, however short its reply.
 constexpr uint64_t min_query_size = block_size;
+// Below this, a receive that also takes the next requests saves more than a copy costs.
+constexpr size_t min_directly_received_size = 64 * kibibyte;
 constexpr uint64_t max_cache_size = 8 * mebibyte;
 // Well below the stall after which a gateway opens a read-only export on another node.
 constexpr Duration progress_report_interval = 500ms;
-// Writes need the other two bytes of a reply's magic number for their own probes.
-constexpr size_t max_tracker_probe_count = 2;
-
-NbdCommand get_command(const NbdRequestHeader& request) {
-  return NbdCommand{request.command.value()};
-}
 
 Operation get_operation(NbdCommand command) {
   if (command == NbdCommand::write) return Operation::write;
@@ -33,19 +28,6 @@ Operation get_operation(NbdCommand command) {
 uint32_t get_transfer_size(const NbdRequestHeader& request) {
   const NbdCommand command = get_command(request);
   return command == NbdCommand::read || command == NbdCommand::write ? request.length.value() : 0;
-}
-
-// A Unix socket shows its peer's close without any traffic.
-bool does_probe_need_output(const Socket& socket) {
-  return !socket.get_peer_address().starts_with(unix_peer_prefix);
-}
-
-// A gateway of an older release may have sent bytes ahead on a kept connection to a shared disk.
-bool can_send_ahead(const exports::Attachment& attachment, const Socket& socket) {
-  const exports::ExportInfo& info = attachment.get_info();
-  if (info.is_read_only)
-    return does_probe_need_output(socket) && attachment.get_tracker() != nullptr;
-  return does_probe_need_output(socket) || info.allows_multiple_connections;
 }
 
 // The bytes that a request loads or adds to the history, where a partial block takes a whole one.
@@ -85,16 +67,16 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
           buffer_pool.get_quota(attachment.get_info().disk_id, attachment.get_info().is_read_only)),
       options_(options),
       has_numbered_writes_(choice_.has_extension_flag(nbd_attach_flag_numbered)),
-      output_(connection.get_socket()),
-      replies_(output_, choice_.has_structured_replies,
-               can_send_ahead(attachment, connection.get_socket())) {
-  attachment.set_client_probe([this] { return probe_client(); });
-  if (channel_ != nullptr)
-    channel_->set_input_handler([this](ByteSpan bytes) { return start_whole_requests(bytes); });
+      replies_(connection.get_socket(),
+               ReplyEncoder(choice_.has_structured_replies,
+                            can_send_ahead(attachment, connection.get_socket()))) {
+  attachment.set_client_probe(
+      [this] { return probe_client(replies_, connection_.get_socket(), attachment_.get_info()); });
+  if (channel_ != nullptr) channel_->set_sink(this);
 }
 
 NbdSession::~NbdSession() {
-  if (channel_ != nullptr) channel_->set_input_handler({});
+  if (channel_ != nullptr) channel_->set_sink(nullptr);
 }
 
 Task<Status> NbdSession::run() {
@@ -110,23 +92,12 @@ Task<Status> NbdSession::run() {
   co_return co_await close_reason_.wait_for_status();
 }
 
-void NbdSession::repeat_bytes_sent_ahead(size_t size) {
-  for (size_t index = 0; index < size; ++index) replies_.try_send_byte_ahead();
-}
-
-void NbdSession::close_when_idle() {
-  ignores_requests_ = true;
-  close_reason_.spawn(finish_outstanding_requests());
-}
-
 // Each co_await below is behind a test, so that a buffered write runs without a coroutine call.
 Task<Status> NbdSession::receive_requests() {
   SocketReader& reader = connection_.get_reader();
   while (!ignores_requests_) {
-    // The pool no longer accounts for the previous payload, and any wait below can be long.
-    reader.shrink_buffer();
     while (has_too_many_requests()) co_await has_finished_request_.wait();
-    if (has_too_much_output()) VARVE_CO_RETURN_IF_ERROR(co_await output_.flush());
+    if (has_too_much_output()) VARVE_CO_RETURN_IF_ERROR(co_await replies_.flush());
     if (reader.get_buffered_bytes().empty()) {
       // A fill of one byte is a single receive, during which the reader stays empty.
       is_awaiting_header_ = true;
@@ -167,14 +138,14 @@ Task<Status> NbdSession::receive_requests() {
       VARVE_CO_RETURN_IF_ERROR(co_await attachment_.wait_for_rate_limit(get_request_cost(request)));
     }
     if (is_write_command(command)) {
-      // The payload comes before admission, so that a stalled client holds nothing of the disk.
-      std::optional<SharedBufferPool::Permit> permit;
-      if (!queued_writes_.empty() || !fits_private_space(payload_size) ||
-          reader.get_buffered_bytes().size() < payload_size) {
-        VARVE_CO_ASSIGN_OR_RETURN(permit, co_await receive_payload(payload_size));
+      if (queued_writes_.empty() && fits_private_space(payload_size) &&
+          reader.get_buffered_bytes().size() >= payload_size) {
+        if (!ignores_requests_)
+          start_write(request, reader.get_buffered_bytes().first(payload_size), {}, std::nullopt);
+        reader.skip(payload_size);
+      } else {
+        VARVE_CO_RETURN_IF_ERROR(co_await receive_write(request));
       }
-      const Buffer payload = reader.take(payload_size);
-      if (!ignores_requests_) start_write(request, payload, payload, std::move(permit));
       continue;
     }
     if (!attachment_.try_admit(false, get_transfer_size(request))) {
@@ -190,12 +161,14 @@ Task<Status> NbdSession::receive_requests() {
   co_return co_await connection_.discard_input(std::numeric_limits<uint64_t>::max());
 }
 
-size_t NbdSession::start_whole_requests(ByteSpan bytes) {
-  size_t consumed_size = 0;
-  for (ByteReader reader(bytes); reader.get_remaining_size() >= sizeof(NbdRequestHeader);) {
+size_t NbdSession::consume_input(ByteSpan bytes) {
+  size_t consumed_size = partial_write_ ? continue_partial_write(bytes) : 0;
+  while (bytes.size() - consumed_size >= sizeof(NbdRequestHeader)) {
+    ByteReader reader(bytes.subspan(consumed_size));
     const auto request = reader.read<NbdRequestHeader>();
-    const ByteSpan payload = reader.read_bytes(get_payload_size(request));
-    if (!reader.is_valid() || !try_start_request(request, payload)) break;
+    const ByteSpan payload =
+        reader.read_bytes(std::min<size_t>(get_payload_size(request), reader.get_remaining_size()));
+    if (!try_start_request(request, payload)) break;
     consumed_size += sizeof(request) + payload.size();
   }
   return consumed_size;
@@ -212,7 +185,10 @@ bool NbdSession::try_start_request(const NbdRequestHeader& request, ByteSpan pay
   }
   if (try_serve_without_disk(request)) return true;
   if (is_write_command(command)) {
-    if (!queued_writes_.empty() || !fits_private_space(payload.size())) return false;
+    if (payload.size() < get_payload_size(request))
+      return try_start_partial_write(request, payload);
+    if (queued_bytes_ >= options_.max_connection_bytes || !fits_private_space(payload.size()))
+      return false;
     start_write(request, payload, {}, std::nullopt);
     return true;
   }
@@ -220,6 +196,47 @@ bool NbdSession::try_start_request(const NbdRequestHeader& request, ByteSpan pay
   if (!space || !attachment_.try_admit(false, get_transfer_size(request))) return false;
   if (!try_serve_from_cache(request)) queries_.spawn(run_query(request, std::move(*space)));
   return true;
+}
+
+// Takes space as receive_write does, but declines instead of waiting.
+bool NbdSession::try_start_partial_write(const NbdRequestHeader& request, ByteSpan payload_prefix) {
+  const uint32_t size = get_payload_size(request);
+  if (queued_bytes_ >= options_.max_connection_bytes) return false;
+  std::optional<SharedBufferPool::Permit> permit;
+  if (!fits_private_space(size)) {
+    if (queued_writes_.empty() || buffer_pool_.has_spare_space(size))
+      permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
+    if (!permit) return false;
+  }
+  partial_write_ = {request, Buffer::allocate(size), 0, std::move(permit)};
+  if (partial_write_->permit) partial_write_watch_.spawn(watch_partial_write());
+  continue_partial_write(payload_prefix);
+  return true;
+}
+
+size_t NbdSession::continue_partial_write(ByteSpan bytes) {
+  PartialWrite& write = *partial_write_;
+  bytes = bytes.first(std::min(bytes.size(), write.payload.size() - write.received_size));
+  copy_bytes(bytes, write.payload.data() + write.received_size);
+  write.received_size += bytes.size();
+  if (write.received_size < write.payload.size()) {
+    channel_->expect_input(write.payload.size() - write.received_size);
+    return bytes.size();
+  }
+  partial_write_watch_.cancel_all();
+  const ByteSpan payload = write.payload;
+  if (!ignores_requests_)
+    start_write(write.request, payload, std::move(write.payload), std::move(write.permit));
+  partial_write_.reset();
+  return bytes.size();
+}
+
+// Lets the pool evict a client that stalls within the payload. It is cancelled at the last byte.
+Task<> NbdSession::watch_partial_write() {
+  const Future<Status> never_set;
+  (co_await buffer_pool_.wait_for_client(*channel_, *quota_, never_set.wait_for_value(), [this] {
+    return partial_write_->received_size;
+  })).IgnoreError();
 }
 
 // Acknowledged writes are durable, so a flush has nothing to do; nor has an empty range.
@@ -233,6 +250,7 @@ bool NbdSession::try_serve_without_disk(const NbdRequestHeader& request) {
   } else if (get_command(request) == NbdCommand::varve_refresh_floor) {
     queries_.spawn(refresh_floor(request));
   } else {
+    if (get_command(request) == NbdCommand::flush) flushes_.record_flush();
     replies_.write_success(request.cookie);
   }
   return true;
@@ -252,13 +270,13 @@ bool NbdSession::has_too_many_requests() const {
 }
 
 bool NbdSession::has_too_much_output() const {
-  return output_.get_queued_size() > options_.private_buffer_bytes + shared_query_bytes_;
+  return replies_.get_queued_size() > options_.private_buffer_bytes + shared_query_bytes_;
 }
 
 Task<Status> NbdSession::finish_outstanding_requests() {
   while (!queued_writes_.empty() || !pending_writes_.empty() || !queries_.empty())
     co_await has_finished_request_.wait();
-  co_return co_await output_.flush();
+  co_return co_await replies_.flush();
 }
 
 Task<Status> NbdSession::confirm_detachment(uint64_t cookie) {
@@ -283,31 +301,15 @@ Task<Status> NbdSession::disconnect(uint64_t cookie) {
   // NBD_CMD_DISC has no reply, but libnbd accepts one, and fails if the stream ends within one.
   if (replies_.get_sent_ahead_size() > 0) {
     replies_.write_success(cookie);
-    (co_await output_.flush()).IgnoreError();  // QEMU has closed its socket.
+    (co_await replies_.flush()).IgnoreError();  // QEMU has closed its socket.
   }
   co_await connection_.get_socket().shutdown_output();
   co_return Status();
 }
 
-Task<Status> NbdSession::probe_client() {
-  if (does_probe_need_output(connection_.get_socket()) && !attachment_.get_info().is_read_only &&
-      !replies_.try_send_byte_ahead() && is_rule_enforced("nbd.probe_needs_output")) {
-    co_return absl::UnavailableError("cannot check again whether the client is still connected");
-  }
-  VARVE_CO_RETURN_IF_ERROR(co_await output_.wait_for_earlier_output());
-  co_return co_await connection_.get_socket().confirm_peer();
-}
-
 Task<Status> NbdSession::probe_client_for_tracker() {
   if (is_disconnecting_) co_return Status();
-  if (does_probe_need_output(connection_.get_socket())) {
-    if (replies_.get_sent_ahead_size() >= max_tracker_probe_count)
-      co_return absl::ResourceExhaustedError("the idle connection has no byte left for a probe");
-    replies_.try_send_byte_ahead();
-    attachment_.record_tracker_probe();
-    VARVE_CO_RETURN_IF_ERROR(co_await output_.wait_for_earlier_output());
-  }
-  co_return co_await connection_.get_socket().confirm_peer();
+  co_return co_await nbd::probe_client_for_tracker(replies_, connection_.get_socket());
 }
 
 void NbdSession::refuse_request(const NbdRequestHeader& request, const Status& status) {
@@ -328,9 +330,11 @@ bool NbdSession::fits_private_space(uint32_t payload_size) const {
   return private_queued_bytes_ + payload_size <= options_.private_buffer_bytes;
 }
 
-// Behind other writes a payload takes only spare space, so that a disk whose writes wait for long
-// holds little that others need.
-Task<Result<std::optional<SharedBufferPool::Permit>>> NbdSession::receive_payload(uint32_t size) {
+// The payload comes before admission, so that a stalled client holds nothing of the disk. Behind
+// other writes it takes only spare space, so that a disk whose writes wait for long holds little
+// that others need.
+Task<Status> NbdSession::receive_write(NbdRequestHeader request) {
+  const uint32_t size = get_payload_size(request);
   while (queued_bytes_ >= options_.max_connection_bytes) co_await has_finished_request_.wait();
   std::optional<SharedBufferPool::Permit> permit;
   while (!permit && !fits_private_space(size)) {
@@ -341,20 +345,44 @@ Task<Result<std::optional<SharedBufferPool::Permit>>> NbdSession::receive_payloa
     }
     if (!permit) co_await has_finished_request_.wait();
   }
-  Task<Status> transfer = connection_.get_reader().fill(size);
+  Buffer payload = Buffer::allocate(size);
+  size_t received_size = 0;
+  Task<Status> transfer = receive_payload(payload, received_size);
   if (permit) {
-    transfer = buffer_pool_.wait_for_client(
-        connection_.get_socket(), *quota_, std::move(transfer),
-        [this] { return connection_.get_reader().get_buffered_bytes().size(); });
+    transfer = buffer_pool_.wait_for_client(connection_.get_socket(), *quota_, std::move(transfer),
+                                            [&] { return received_size; });
   }
   VARVE_CO_RETURN_IF_ERROR(co_await transfer);
-  co_return permit;
+  if (!ignores_requests_) start_write(request, payload, payload, std::move(permit));
+  co_return Status();
+}
+
+// The socket stores, or decrypts, the bytes that the reader does not have yet directly in payload.
+Task<Status> NbdSession::receive_payload(Buffer payload, size_t& received_size) {
+  SocketReader& reader = connection_.get_reader();
+  Socket& socket = connection_.get_socket();
+  if (payload.size() < min_directly_received_size)
+    VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(payload.size()));
+  received_size = std::min(payload.size(), reader.get_buffered_bytes().size());
+  copy_bytes(reader.get_buffered_bytes().first(received_size), payload.data());
+  reader.skip(received_size);
+  while (received_size < payload.size()) {
+    socket.expect_input(payload.size() - received_size);
+    VARVE_CO_ASSIGN_OR_RETURN(const size_t size,
+                              co_await socket.receive(payload.slice(received_size)));
+    if (size == 0) co_return make_end_of_stream_error();
+    received_size += size;
+  }
+  co_return Status();
 }
 
 void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
                              Buffer payload_buffer,
                              std::optional<SharedBufferPool::Permit> permit) {
   const uint32_t size = get_transfer_size(request);
+  // A gateway has seen the flushes, and sets FUA only on a write for which its client waits.
+  const bool has_fua = (request.flags & nbd_command_flag_fua) != 0;
+  const bool is_client_waiting = has_numbered_writes_ ? has_fua : flushes_.record_write(has_fua);
   bool is_stored = size > 0 && attachment_.should_store_payload(request.offset, size);
   // Such payloads queue up, so even a small one needs shared space, but never waits for it.
   if (is_stored && !permit) permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
@@ -362,17 +390,15 @@ void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
   const bool tries_admission = !is_stored && queued_writes_.empty();
   if (tries_admission) attachment_.set_next_write_range(request.offset, request.length);
   if (tries_admission && attachment_.try_admit(true, size)) {
-    const Status status = submit_write(request, payload);
+    const Status status = submit_write(request, is_client_waiting, payload);
     if (!status.ok()) refuse_request(request, status);
     return;
   }
-  // A small slice would keep the whole receive buffer allocated.
-  if (payload_buffer.size() < options_.private_buffer_bytes)
-    payload_buffer = Buffer::copy_from(payload);
+  if (payload_buffer.empty()) payload_buffer = Buffer::copy_from(payload);
   queued_bytes_ += size;
   if (!permit) private_queued_bytes_ += size;
-  queued_writes_.push_back(
-      {request, std::move(payload_buffer), std::move(permit), Buffer(), tries_admission});
+  queued_writes_.push_back({request, std::move(payload_buffer), std::move(permit), Buffer(),
+                            tries_admission, is_client_waiting});
   if (is_stored) payload_puts_.spawn(store_payload(queued_writes_.back()));
   has_queued_write_.notify_all();
 }
@@ -394,7 +420,9 @@ Task<Status> NbdSession::submit_queued_writes() {
     if (write.has_tried_admission || !attachment_.try_admit(true, size))
       status = co_await attachment_.admit(true, size);
     if (!ignores_requests_) {
-      if (status.ok()) status = submit_write(write.request, write.payload, *write.reference);
+      if (status.ok())
+        status =
+            submit_write(write.request, write.is_client_waiting, write.payload, *write.reference);
       if (!status.ok()) refuse_request(write.request, status);
     }
     queued_bytes_ -= size;
@@ -404,8 +432,8 @@ Task<Status> NbdSession::submit_queued_writes() {
   }
 }
 
-Status NbdSession::submit_write(const NbdRequestHeader& request, ByteSpan payload,
-                                ByteSpan reference) {
+Status NbdSession::submit_write(const NbdRequestHeader& request, bool is_client_waiting,
+                                ByteSpan payload, ByteSpan reference) {
   const exports::WriteRequest write{
       .operation = get_operation(get_command(request)),
       .offset = request.offset,
@@ -413,7 +441,7 @@ Status NbdSession::submit_write(const NbdRequestHeader& request, ByteSpan payloa
       .payload = payload,
       .request_number = has_numbered_writes_ ? request.cookie.value() : 0,
       .reference = reference,
-      .cookie = request.cookie};
+      .is_client_waiting = is_client_waiting};
   VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, attachment_.submit_write(write));
   if (channel_ != nullptr) channel_->set_writes_wait(attachment_.do_writes_wait());
   pending_writes_.push_back({request.cookie, sequence});
@@ -425,11 +453,7 @@ Task<Status> NbdSession::acknowledge_writes() {
   while (true) {
     while (pending_writes_.empty()) co_await has_pending_write_.wait();
     const Status status = co_await attachment_.wait_until_durable(pending_writes_.front().sequence);
-    if (absl::IsUnavailable(status)) co_return status;
-    if (!status.ok()) {  // A gateway learns only now that the owner refused this write.
-      replies_.write_error(pending_writes_.front().cookie, status);
-      pending_writes_.pop_front();
-    }
+    VARVE_CO_RETURN_IF_ERROR(status);
     const SequenceNumber durable_sequence = attachment_.get_durable_sequence();
     // The client reads the replies in order, so the floor of the first covers all of them.
     for (bool needs_floor = reports_floors_;
@@ -450,14 +474,12 @@ bool NbdSession::try_serve_from_cache(const NbdRequestHeader& request) {
   if (get_command(request) != NbdCommand::read) return false;
   std::optional<Buffer> bytes = attachment_.try_read_cached(request.offset, request.length);
   if (!bytes) return false;
-  BufferChain data;
-  data.push_back(*std::move(bytes));
-  replies_.write_data(request.cookie, request.offset, std::move(data));
+  replies_.write_data(request.cookie, request.offset, {&*bytes, 1});
   return true;
 }
 
 std::optional<NbdSession::ReplySpace> NbdSession::try_reserve_private_space(uint64_t size) const {
-  if (private_query_bytes_ + output_.get_queued_size() + size > options_.private_buffer_bytes) {
+  if (private_query_bytes_ + replies_.get_queued_size() + size > options_.private_buffer_bytes) {
     return std::nullopt;
   }
   return ReplySpace{.size = size};
@@ -474,9 +496,9 @@ Task<NbdSession::ReplySpace> NbdSession::reserve_space(uint64_t size) {
       co_return std::move(*space);
     std::optional<Status> send_status;
     TaskGroup sender;
-    if (output_.get_queued_size() > 0)
+    if (replies_.get_queued_size() > 0)
       sender.spawn(
-          store_result(output_.wait_for_earlier_output(), send_status, has_finished_request_));
+          store_result(replies_.wait_for_earlier_output(), send_status, has_finished_request_));
     co_await has_finished_request_.wait();
   }
   co_return std::move(*shared_space);
@@ -496,7 +518,7 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
   if (get_command(request) == NbdCommand::read) {
     Result<BufferChain> data = co_await attachment_.read(request.offset, request.length);
     status = data.status();
-    if (data.ok()) replies_.write_data(request.cookie, request.offset, *std::move(data));
+    if (data.ok()) replies_.write_data(request.cookie, request.offset, *data);
   } else if (get_command(request) == NbdCommand::block_status) {
     status = co_await handle_block_status(request);
   } else {
@@ -505,7 +527,7 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
   if (!status.ok()) refuse_request(request, status);
   if (space.permit) {
     status = co_await buffer_pool_.wait_for_client(
-        connection_.get_socket(), *quota_, output_.wait_for_earlier_output(),
+        connection_.get_socket(), *quota_, replies_.wait_for_earlier_output(),
         [this] { return channel_ != nullptr ? channel_->get_sent_size() : 0; });
     if (!status.ok()) close_reason_.set_status(status);
   }

@@ -4,20 +4,22 @@
 
 #include "nbd/client_handshake.h"
 #include "nbd/first_result.h"
+#include "nbd/flush_history.h"
 #include "nbd/nbd_options.h"
 #include "nbd/reply_writer.h"
 #include "nbd/shared_buffer_pool.h"
 
 namespace varve::nbd {
 
-// The server side of the transmission phase of one connection.
+// A node's side of the transmission phase of one connection.
 //
 // Writes are admitted and sequenced in the order received; those that must wait queue up, and
 // queries (read, block status and cache requests) pass them. Writes become durable in order, so one
 // task acknowledges all of them and a write costs no coroutine. Each query runs as a task of its
-// own, unless it reads within one cached block. A transient failure closes the connection without a
-// reply, because NBD has no error that means "retry". Thread: the event loop of the attachment.
-class NbdSession {
+// own, unless it reads within one cached block. On a channel, requests start where the connection
+// has decrypted them. A transient failure closes the connection without a reply, because NBD has no
+// error that means "retry". Thread: the event loop of the attachment.
+class NbdSession final : private ChannelSink {
  public:
   NbdSession(NbdConnection& connection, ExportChoice choice, exports::Attachment& attachment,
              SharedBufferPool& buffer_pool, const NbdServerOptions& options);
@@ -25,15 +27,6 @@ class NbdSession {
 
   // Returns why the connection must close: OK after NBD_CMD_DISC.
   Task<Status> run();
-  // Ends the session once the requests that it has started are complete. It starts no further one.
-  void close_when_idle();
-  // For a socket that skips the first size bytes, which an earlier process has sent. A probe would
-  // otherwise send one of those, and prove nothing.
-  void repeat_bytes_sent_ahead(size_t size);
-  // For a socket that buffers its input, and whose pending receive has got no bytes. Starts the
-  // next request without a copy or a task switch. If it declines, the receive must return it.
-  bool try_start_request(const NbdRequestHeader& request, ByteSpan payload);
-  bool do_writes_wait() const { return attachment_.do_writes_wait(); }
 
  private:
   struct PendingWrite {
@@ -46,6 +39,14 @@ class NbdSession {
     std::optional<SharedBufferPool::Permit> permit;  // Empty if the space is private.
     std::optional<Buffer> reference;  // Empty while the payload is being put into the block store.
     bool has_tried_admission = false;
+    bool is_client_waiting = false;
+  };
+  // A write whose payload is arriving on a channel.
+  struct PartialWrite {
+    NbdRequestHeader request;
+    Buffer payload;
+    size_t received_size = 0;
+    std::optional<SharedBufferPool::Permit> permit;
   };
   // Buffer space for the reply to a query. It is private to the connection if permit is empty.
   struct ReplySpace {
@@ -54,7 +55,13 @@ class NbdSession {
   };
 
   Task<Status> receive_requests();
-  size_t start_whole_requests(ByteSpan bytes);
+  size_t consume_input(ByteSpan bytes) override;
+  // payload may be a prefix of the request's. If it declines, receive_requests gets the request.
+  bool try_start_request(const NbdRequestHeader& request, ByteSpan payload);
+  bool try_start_partial_write(const NbdRequestHeader& request, ByteSpan payload_prefix);
+  // Returns how many of bytes belong to the payload.
+  size_t continue_partial_write(ByteSpan bytes);
+  Task<> watch_partial_write();
   bool try_serve_without_disk(const NbdRequestHeader& request);
 
   Task<> report_progress_periodically();
@@ -63,17 +70,17 @@ class NbdSession {
   Task<Status> finish_outstanding_requests();
   Task<Status> disconnect(uint64_t cookie);
   Task<Status> confirm_detachment(uint64_t cookie);
-  Task<Status> probe_client();
   Task<Status> probe_client_for_tracker();
   void refuse_request(const NbdRequestHeader& request, const Status& status);
 
   bool fits_private_space(uint32_t payload_size) const;
-  // Returns the permit for a payload that does not fit the private space.
-  Task<Result<std::optional<SharedBufferPool::Permit>>> receive_payload(uint32_t size);
-  // payload_buffer is empty, or holds payload.
+  Task<Status> receive_write(NbdRequestHeader request);
+  Task<Status> receive_payload(Buffer payload, size_t& received_size);
+  // payload_buffer is empty, or is an allocation of its own that holds payload.
   void start_write(const NbdRequestHeader& request, ByteSpan payload, Buffer payload_buffer,
                    std::optional<SharedBufferPool::Permit> permit);
-  Status submit_write(const NbdRequestHeader& request, ByteSpan payload, ByteSpan reference = {});
+  Status submit_write(const NbdRequestHeader& request, bool is_client_waiting, ByteSpan payload,
+                      ByteSpan reference = {});
   Task<> store_payload(QueuedWrite& write);
   Task<Status> submit_queued_writes();
   Task<Status> acknowledge_writes();
@@ -95,9 +102,10 @@ class NbdSession {
   const std::shared_ptr<SharedBufferPool::DiskQuota> quota_;
   const NbdServerOptions& options_;
   const bool has_numbered_writes_;
-  SocketWriter output_;
   ReplyWriter replies_;
 
+  FlushHistory flushes_;
+  std::optional<PartialWrite> partial_write_;
   std::deque<QueuedWrite> queued_writes_;  // In the order received.
   uint64_t queued_bytes_ = 0;
   uint64_t private_queued_bytes_ = 0;
@@ -111,6 +119,7 @@ class NbdSession {
   bool is_awaiting_header_ = false;
   Condition has_pending_write_;
   Condition has_finished_request_;
+  TaskGroup partial_write_watch_;
   TaskGroup queries_;
   TaskGroup payload_puts_;
   FirstResult close_reason_;

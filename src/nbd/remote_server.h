@@ -33,8 +33,7 @@ class RemoteServer : public ConnectionPool {
   Duration get_unresponsive_duration() const;
 
   // Awaits task, a Task of a Result that talks to the server. Returns kUnavailable instead once the
-  // server has been unresponsive for timeout. That is longer during a backlog of handshakes, which
-  // delays every response, and which a failure would discard.
+  // server has been unresponsive for timeout.
   template <typename T>
   Task<T> run_while_responsive(Duration timeout, Task<T> task) {
     const MonotonicTime start_time = runtime_.get_monotonic_time();
@@ -42,12 +41,11 @@ class RemoteServer : public ConnectionPool {
     Condition is_done;
     TaskGroup group;
     group.spawn(store_result(std::move(task), result, is_done));
-    for (Duration limit = timeout; !result;) {
+    while (!result) {
       if (co_await is_done.wait_for(options_.ping_interval)) continue;
       request_ping();
       const Duration elapsed_time = runtime_.get_monotonic_time() - start_time;
-      if (has_handshake_backlog()) limit = backlog_timeout_factor * timeout;
-      if (!result && elapsed_time >= limit && get_unresponsive_duration() >= limit / 2) {
+      if (!result && elapsed_time >= timeout && get_unresponsive_duration() >= timeout / 2) {
         co_return make_error(StatusCode::kUnavailable, "address={} does not respond",
                              get_address());
       }
@@ -61,8 +59,6 @@ class RemoteServer : public ConnectionPool {
   const OwnerWatchOptions& get_options() const { return options_; }
 
  private:
-  static constexpr int backlog_timeout_factor = 4;
-
   bool has_recent_ping() const;
   void record_response(MonotonicTime send_time);
   void record_failure();

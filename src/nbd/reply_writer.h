@@ -1,46 +1,49 @@
 #pragma once
 
-#include "exports/attachment.h"
-#include "nbd/wire_format.h"
+#include "nbd/channel.h"
+#include "nbd/client_probe.h"
+#include "nbd/reply_encoder.h"
 #include "runtime/socket_writer.h"
 
 namespace varve::nbd {
 
-// Encodes the replies of the transmission phase. Each reply is one simple reply or one chunk, which
-// also satisfies NBD_CMD_FLAG_DF.
-class ReplyWriter {
+// Sends the replies of a node's connection. On a channel, a reply that fits one frame goes straight
+// into the next batch of the multiplexed connection. Thread: one event loop.
+class ReplyWriter final : public ReplyStream {
  public:
-  // Only a writer with can_send_ahead may call try_send_byte_ahead.
-  ReplyWriter(SocketWriter& output, bool has_structured_replies, bool can_send_ahead)
-      : output_(output),
-        has_structured_replies_(has_structured_replies),
-        has_only_chunks_(has_structured_replies && can_send_ahead) {}
+  ReplyWriter(Socket& socket, ReplyEncoder encoder)
+      : channel_(dynamic_cast<Channel*>(&socket)), encoder_(encoder), output_(socket) {}
 
-  // Sends one more byte of the next reply's magic number, or returns false if none is left. NBD has
-  // no other message that a server may send unsolicited.
-  bool try_send_byte_ahead();
-  size_t get_sent_ahead_size() const { return sent_ahead_size_; }
   // For any command except read and block status.
-  void write_success(uint64_t cookie) {
-    if (has_only_chunks_) return write_chunk_header(cookie, NbdChunk::none, 0);
-    write_header(get_object_bytes(NbdSimpleReply{.cookie = cookie}));
+  void write_success(uint64_t cookie) { write_reply(encoder_.encode_success(cookie).get_bytes()); }
+  void write_floor(uint64_t cookie, exports::Floor floor) {
+    write_reply(ReplyEncoder::encode_floor(cookie, floor).get_bytes());
   }
-  // A successful reply to a write or a refresh, for a client that has sent a floor command.
-  void write_floor(uint64_t cookie, exports::Floor floor);
-  void write_error(uint64_t cookie, const Status& status);
-  void write_data(uint64_t cookie, uint64_t offset, BufferChain data);
-  void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents);
+  void write_error(uint64_t cookie, const Status& status) {
+    write_reply(encoder_.encode_error(cookie, status));
+  }
+  // Moves from the elements of data.
+  void write_data(uint64_t cookie, uint64_t offset, std::span<Buffer> data) {
+    write_reply(encoder_.encode_data_header(cookie, offset, get_total_size(data)).get_bytes(),
+                data);
+  }
+  void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents) {
+    write_reply(ReplyEncoder::encode_extents(cookie, extents));
+  }
+
+  void send_byte_ahead() override;
+  size_t get_sent_ahead_size() const override { return sent_ahead_size_; }
+  Task<Status> wait_for_earlier_output() override { return output_.wait_for_earlier_output(); }
+  Task<Status> flush() { return output_.flush(); }
+  size_t get_queued_size() const { return output_.get_queued_size(); }
 
  private:
-  void write_header(ByteSpan header, const Buffer& payload = {}) {
-    output_.write_message(header.subspan(std::exchange(sent_ahead_size_, 0)), payload);
-  }
-  void write_chunk_header(uint64_t cookie, NbdChunk type, size_t payload_size);
+  void write_reply(ByteSpan header, std::span<Buffer> data = {});
 
-  SocketWriter& output_;
-  bool has_structured_replies_;
-  bool has_only_chunks_;  // So that all replies have the same magic number.
+  Channel* const channel_;  // Null unless the socket is one.
+  const ReplyEncoder encoder_;
   size_t sent_ahead_size_ = 0;
+  SocketWriter output_;
 };
 
 }  // namespace varve::nbd

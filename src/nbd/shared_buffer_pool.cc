@@ -106,7 +106,11 @@ void SharedBufferPool::evict_client(Socket& socket) {
   spdlog::warn("closing a slow NBD client that holds shared buffer space peer={}",
                socket.get_peer_address());
   transfers_.remove_if([&](const Transfer& transfer) { return transfer.socket == &socket; });
-  for (EvictionWatch& watch : eviction_watches_) watch.has_occurred |= watch.socket == &socket;
+  for (EvictionWatch& watch : eviction_watches_) {
+    if (watch.socket != &socket) continue;
+    watch.has_occurred = true;
+    if (watch.prepare_shutdown) watch.prepare_shutdown();
+  }
   socket.shutdown();
 }
 

@@ -57,6 +57,7 @@ class SharedBufferPool {
   struct EvictionWatch : ListHook {
     const Socket* socket = nullptr;
     bool has_occurred = false;
+    std::function<void()> prepare_shutdown;  // It may be empty.
   };
   // Updates watch until that is destroyed.
   void watch_eviction(const Socket& socket, EvictionWatch& watch);

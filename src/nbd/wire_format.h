@@ -29,6 +29,7 @@ inline constexpr size_t nbd_max_string_size = 4096;
 inline constexpr size_t nbd_max_option_size = 16 * 1024;
 inline constexpr std::string_view nbd_allocation_context = "base:allocation";
 inline constexpr uint32_t nbd_allocation_context_id = 1;
+inline constexpr size_t max_extent_count = 8192;  // Of one block status reply of Varve.
 inline constexpr uint32_t nbd_extension_version = 1;
 inline constexpr uint32_t nbd_multiplex_version = 1;
 inline constexpr size_t initial_channel_credit = 256 * 1024;
@@ -257,6 +258,10 @@ static_assert(sizeof(NbdChunkHeader) == 20 && sizeof(FrameHeader) == 8);
 constexpr bool is_write_command(NbdCommand command) {
   return command == NbdCommand::write || command == NbdCommand::trim ||
          command == NbdCommand::write_zeroes;
+}
+
+inline NbdCommand get_command(const NbdRequestHeader& header) {
+  return NbdCommand{header.command.value()};
 }
 
 inline uint32_t get_payload_size(const NbdRequestHeader& header) {

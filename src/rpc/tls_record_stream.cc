@@ -82,6 +82,28 @@ Task<Status> TlsRecordStream::send(BufferChain chain) {
   co_return Status();
 }
 
+std::optional<Task<Status>> TlsRecordStream::start_send(std::span<const ByteSpan> pieces) {
+  if (!status_.ok() || is_output_busy_) return send({});  // That fails.
+  size_t unsent_size = 0;
+  for (const ByteSpan piece : pieces) unsent_size += piece.size();
+  for (size_t offset = 0; unsent_size > 0;) {
+    const size_t size = std::min(unsent_size, max_tls_content_size);
+    std::byte* const output = sender_.reserve_space(size + TlsRecordEncoder::max_overhead);
+    CiphertextSender::stage_until(encoder_.encode_data(pieces, offset, size, output));
+    unsent_size -= size;
+  }
+  sender_.flush_staged_bytes();
+  if (sender_.get_queued_piece_count() == 0) return std::nullopt;
+  is_output_busy_ = true;
+  return finish_send();
+}
+
+Task<Status> TlsRecordStream::finish_send() {
+  VARVE_CO_RETURN_IF_ERROR(co_await sender_.send_queued_bytes());
+  is_output_busy_ = false;
+  co_return Status();
+}
+
 Task<Status> TlsRecordStream::send_close_notify() {
   stage_alert(SSL_AD_CLOSE_NOTIFY);
   co_return co_await sender_.send_queued_bytes();

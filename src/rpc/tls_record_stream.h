@@ -20,12 +20,15 @@ class TlsRecordStream {
   Task<Result<size_t>> receive(Buffer destination);
   void expect_input(size_t size) { expected_size_ = size; }
   Task<Status> send(BufferChain chain);
+  // See BorrowingSender.
+  std::optional<Task<Status>> start_send(std::span<const ByteSpan> pieces);
   Task<Status> send_close_notify();
 
  private:
   // Decodes the buffered records, and returns the size of their data in destination. Sets
   // required_size to the ciphertext that the next record needs.
   size_t decode_buffered_records(MutableByteSpan destination, size_t& required_size);
+  Task<Status> finish_send();
   void stage_alert(int description);
   void fail_session(Status status);
 

@@ -96,7 +96,8 @@ AesGcm& TrafficKey::begin_record(const std::byte* header) {
   return *cipher_;
 }
 
-std::byte* TlsRecordEncoder::encode_data(std::span<const Buffer>& pieces, size_t& offset,
+template <typename Piece>
+std::byte* TlsRecordEncoder::encode_data(std::span<const Piece>& pieces, size_t& offset,
                                          size_t content_size, std::byte* output) {
   if (++data_record_count_ % records_per_key_ == 0 || is_update_requested_) {
     std::array<std::byte, key_update_size + 1> plaintext{};  // It requests no response.
@@ -110,7 +111,7 @@ std::byte* TlsRecordEncoder::encode_data(std::span<const Buffer>& pieces, size_t
   AesGcm& cipher = key_.begin_record(output);
   output += tls_header_size;
   while (content_size > 0) {
-    const Buffer& piece = pieces.front();
+    const Piece& piece = pieces.front();
     const size_t size = std::min(piece.size() - offset, content_size);
     cipher.encrypt({piece.data() + offset, size}, output);
     output += size;
@@ -124,6 +125,11 @@ std::byte* TlsRecordEncoder::encode_data(std::span<const Buffer>& pieces, size_t
   cipher.finish_encryption(output);
   return output + AesGcm::tag_size;
 }
+
+template std::byte* TlsRecordEncoder::encode_data(std::span<const Buffer>&, size_t&, size_t,
+                                                  std::byte*);
+template std::byte* TlsRecordEncoder::encode_data(std::span<const ByteSpan>&, size_t&, size_t,
+                                                  std::byte*);
 
 std::byte* TlsRecordEncoder::encode_alert(int description, std::byte* output) {
   const int level = description == SSL_AD_CLOSE_NOTIFY ? SSL3_AL_WARNING : SSL3_AL_FATAL;

@@ -47,7 +47,9 @@ class TlsRecordEncoder {
 
   // Encodes a record of the content_size bytes that follow offset in pieces, and advances both.
   // content_size is at most max_tls_content_size. Both functions return the end of their output.
-  std::byte* encode_data(std::span<const Buffer>& pieces, size_t& offset, size_t content_size,
+  // Piece is Buffer or ByteSpan.
+  template <typename Piece>
+  std::byte* encode_data(std::span<const Piece>& pieces, size_t& offset, size_t content_size,
                          std::byte* output);
   std::byte* encode_alert(int description, std::byte* output);
   // Puts a KeyUpdate before the next data.

@@ -167,6 +167,11 @@ Task<Status> TlsSocket::send(BufferChain chain) {
                         : send_with_openssl(std::move(chain));
 }
 
+std::optional<Task<Status>> TlsSocket::start_send(std::span<const ByteSpan> pieces) {
+  if (!record_stream_ || !check_peer_is_not_revoked().ok()) return send({gather_pieces(pieces)});
+  return record_stream_->start_send(pieces);
+}
+
 Task<Result<size_t>> TlsSocket::receive_with_openssl(Buffer destination) {
   size_t total_size = 0;
   while (total_size < destination.size()) {

@@ -5,12 +5,13 @@
 #include "rpc/openssl.h"
 #include "rpc/revocation_list.h"
 #include "rpc/tls_record_stream.h"
+#include "runtime/borrowing_sender.h"
 
 namespace varve::rpc {
 
 // A TLS session over any Socket. OpenSSL performs the handshake, but no I/O: its BIO reads from
 // reader_ and writes to sender_. It also processes the records that a TlsRecordStream does not.
-class TlsSocket final : public Socket {
+class TlsSocket final : public Socket, public BorrowingSender {
  public:
   enum class Side { client, server };
 
@@ -43,6 +44,7 @@ class TlsSocket final : public Socket {
   void expect_input(size_t size) override;
   void allow_deferred_input() override { transport_->allow_deferred_input(); }
   Task<Status> send(BufferChain chain) override;
+  std::optional<Task<Status>> start_send(std::span<const ByteSpan> pieces) override;
   Task<Status> confirm_peer() override { return transport_->confirm_peer(); }
   Duration get_round_trip_time() const override { return transport_->get_round_trip_time(); }
   void shutdown() override { transport_->shutdown(); }

@@ -10,6 +10,7 @@
 #include <climits>
 #include <filesystem>
 
+#include "runtime/borrowing_sender.h"
 #include "runtime/chain_cursor.h"
 #include "runtime/descriptor_reserve.h"
 #include "runtime/nonblocking_sender.h"
@@ -136,7 +137,7 @@ struct AcceptRequest : AddressRequest {
   }
 };
 
-class UringSocket final : public Socket, public NonblockingSender {
+class UringSocket final : public Socket, public NonblockingSender, public BorrowingSender {
  public:
   UringSocket(UringRuntime& runtime, SharedDescriptor descriptor, std::string peer_address)
       : runtime_(&runtime),
@@ -218,6 +219,26 @@ class UringSocket final : public Socket, public NonblockingSender {
     co_return Status();
   }
 
+  std::optional<Task<Status>> start_send(std::span<const ByteSpan> pieces) override {
+    std::array<iovec, 256> vectors;  // NOLINT(cppcoreguidelines-pro-type-member-init)
+    while (!pieces.empty()) {
+      const size_t count = std::min(pieces.size(), vectors.size());
+      size_t size = 0;
+      for (size_t index = 0; index < count; ++index) {
+        vectors[index] = {const_cast<std::byte*>(pieces[index].data()), pieces[index].size()};
+        size += pieces[index].size();
+      }
+      const msghdr message{.msg_iov = vectors.data(), .msg_iovlen = count};
+      const ssize_t result =
+          ::sendmsg(descriptor_->get_number(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+      if (result < 0 && errno != EAGAIN) return fail_send(errno);
+      if (std::cmp_less(result, size))
+        return send({gather_pieces(pieces, std::max<ssize_t>(result, 0))});
+      pieces = pieces.subspan(count);
+    }
+    return std::nullopt;
+  }
+
   size_t send_without_blocking(ByteSpan bytes) override {
     return std::max<ssize_t>(0, ::send(descriptor_->get_number(), bytes.data(), bytes.size(),
                                        MSG_DONTWAIT | MSG_NOSIGNAL));
@@ -243,6 +264,8 @@ class UringSocket final : public Socket, public NonblockingSender {
     return make_socket_error("send to", peer_address_,
                              resolve_socket_error(*descriptor_, error_number));
   }
+
+  Task<Status> fail_send(int error_number) const { co_return make_send_error(error_number); }
 
   bool should_defer_receive() {
     EpollDeferredInput& deferred_input = runtime_->get_deferred_input();

@@ -124,18 +124,15 @@ def test_gateway_stores_few_requests_of_clients_that_read_no_replies(cluster):
     cluster.create_disk("disk", DISK_SIZE, "--shared")
     request = encode_request(WRITE, 0, MEBIBYTE) + bytes(MEBIBYTE)
     with contextlib.ExitStack() as stack:
-        sent_size = 0
         for _ in range(4):
             client = stack.enter_context(NbdClient(address, "disk"))
             # The unread reply fills the socket, and delays those of the writes.
             client.send_request(READ, 0, 8 * MEBIBYTE)
             client.receive_bytes(1)
-            client.socket.settimeout(2)
-            with contextlib.suppress(TimeoutError):
-                while True:
-                    client.socket.sendall(request)
-                    sent_size += MEBIBYTE
-        assert sent_size < 320 * MEBIBYTE
+            client.socket.settimeout(TIMEOUT)
+            for _ in range(128):
+                client.socket.sendall(request)
+        assert read_memory_size(cluster.gateways[address], "RssShmem") < 320 * MEBIBYTE
 
 
 def test_forged_mark_in_the_input_does_not_end_a_restarted_gateway(cluster):

@@ -183,20 +183,23 @@ class RefusalBehindPendingTrimTest : public testing::Test, public NbdDiskCluster
   }
 
   void submit_trim_and_writes() {
-    const auto record_code = [this](const Result<nbd::NbdReply>& reply) {
-      codes.push_back(reply.status().code());
+    const auto submit = [this](nbd::NbdRequest request) {
+      client->submit(std::move(request),
+                     [this, index = codes.size()](const Result<nbd::NbdReply>& reply) {
+                       codes[index] = reply.status().code();
+                     });
+      codes.emplace_back();
     };
-    client->submit({nbd::NbdCommand::trim, 0, block_size, block_size, {}}, record_code);
-    expected_codes.push_back(StatusCode::kOk);
+    submit({nbd::NbdCommand::trim, 0, block_size, block_size, {}});
+    expected_codes.emplace_back(StatusCode::kOk);
     for (size_t count = 0; count < write_count; ++count) {
-      client->submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("bad"))},
-                     record_code);
-      expected_codes.push_back(StatusCode::kResourceExhausted);
+      submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("bad"))});
+      expected_codes.emplace_back(StatusCode::kResourceExhausted);
     }
   }
 
-  std::vector<StatusCode> codes;
-  std::vector<StatusCode> expected_codes;
+  std::vector<std::optional<StatusCode>> codes;  // In the order of the requests.
+  std::vector<std::optional<StatusCode>> expected_codes;
   std::unique_ptr<nbd::NbdClient> client;
 };
 
@@ -211,7 +214,7 @@ TEST_F(RefusalBehindPendingTrimTest, ReadDoesNotWaitForTheTrim) {
   submit_trim_and_writes();
   run_for(20ms);
   EXPECT_EQ(read(*client, 3).value_or("failed"), "one");
-  EXPECT_THAT(codes, testing::IsEmpty());
+  EXPECT_EQ(codes.front(), std::nullopt);
 }
 
 // A write of a gateway's TCP client stalls every owner, since the three remaining logs are full.
@@ -250,8 +253,8 @@ TEST_F(FullLogTest, TcpClientOutlastsFiveFailedOwnersOfOneWrite) {
 }
 
 // Three takeovers of a stalled trim, and the resumption after a refused write, use all four probes.
-// The gateway holds that refusal behind the trim, so a further takeover would close the client.
-TEST(ProbeCountTest, HeldRefusalDoesNotResetTheProbeCount) {
+// The refusal passes the trim, and further takeovers must not close the client.
+TEST(ProbeCountTest, RefusalBesideAStalledTrimKeepsTheClient) {
   std::vector<StatusCode> codes;
   NbdDiskCluster cluster(false);
   const auto client = cluster.connect(NbdDiskCluster::gateway_address);
@@ -271,10 +274,10 @@ TEST(ProbeCountTest, HeldRefusalDoesNotResetTheProbeCount) {
   client->submit({nbd::NbdCommand::write, 0, 0, 3, Buffer::copy_from(to_bytes("bad"))},
                  record_code);
   cluster.run_for(2min);
-  EXPECT_THAT(codes, testing::IsEmpty());
+  EXPECT_THAT(codes, testing::ElementsAre(StatusCode::kResourceExhausted));
   EXPECT_OK(delete_stream(cluster, filler_id));
   cluster.run_until([&] { return codes.size() == 2; }, 1min);
-  EXPECT_THAT(codes, testing::ElementsAre(StatusCode::kOk, StatusCode::kResourceExhausted));
+  EXPECT_THAT(codes, testing::ElementsAre(StatusCode::kResourceExhausted, StatusCode::kOk));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include "disk/disk_cluster.h"
 #include "gateway/gateway.h"
 #include "history/history_queries.h"
+#include "nbd/nbd_client.h"
 #include "runtime/combinators.h"
 #include "runtime/unix_peer.h"
 #include "support/memory_origin_store.h"

@@ -2,6 +2,7 @@
 
 #include "disk/disk_cluster.h"
 #include "gateway/gateway.h"
+#include "nbd/nbd_client.h"
 #include "support/memory_origin_store.h"
 
 namespace varve::disk {

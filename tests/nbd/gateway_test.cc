@@ -274,22 +274,6 @@ TEST(GatewayTest, ResumesEvenIdleDisksOfAPausedOwnerOnOneSuccessor) {
   EXPECT_THAT(count_disks_per_owner(cluster), ElementsAre(21));
 }
 
-TEST(GatewayTest, HidesTheUpgradeOfNodesThatCannotMultiplex) {
-  NbdCluster cluster(1, {.allows_multiplexing = false});
-  cluster.start_gateway();
-  cluster.get_exports().io_delay = 10ms;
-  Workload workload(cluster);
-  cluster.get_options().allows_multiplexing = true;
-  for (size_t index = 0; index < NbdCluster::node_count; ++index) {
-    cluster.get_host(index).kill();
-    cluster.run_for(1s);
-    cluster.start_node(index);
-    cluster.get_exports().set_owner(cluster.get_disk(), MemoryOwner{index / 2 * 2, 1});
-    cluster.run_for(1s);
-  }
-  EXPECT_OK(workload.finish());
-}
-
 TEST(GatewayTest, ResumesReadOnlyExportByName) {
   GatewayCluster cluster;
   const auto client = cluster.connect(NbdCluster::gateway_address, "disk@0");

@@ -20,6 +20,7 @@ struct MemoryDisk {
   exports::ExportInfo info;
   std::vector<std::byte> data;
   std::vector<uint64_t> applied_offsets;  // One per sequence number.
+  std::vector<uint64_t> awaited_offsets;  // Of the writes for which the client waited.
   std::optional<MemoryOwner> owner;
   uint64_t epoch = 0;
   uint64_t attachment_count = 0;
@@ -122,6 +123,7 @@ class MemoryAttachment : public exports::Attachment {
       std::fill_n(&disk_.data[request.offset], request.length, std::byte{0});
       std::ranges::copy(request.payload, &disk_.data[request.offset]);
       disk_.applied_offsets.push_back(request.offset);
+      if (request.is_client_waiting) disk_.awaited_offsets.push_back(request.offset);
     }
     return SequenceNumber{disk_.applied_offsets.size()};
   }

@@ -41,7 +41,6 @@ class NbdCluster : public simulator::Simulator {
   Duration get_elapsed_time() { return get_driver().get_monotonic_time() - start_time_; }
 
   void start_node(size_t node_index);
-  NbdServerOptions& get_options() { return options_; }  // Of the nodes that start later.
   // It listens on port 10809 of a new host.
   simulator::Host& add_gateway(const std::string& host_name, gateway::GatewayOptions options);
   // Its only seed is node 0.

@@ -41,6 +41,22 @@ INSTANTIATE_TEST_SUITE_P(Paths, NbdSessionTest,
                          testing::Values(Path::direct, Path::simple_replies, Path::relay,
                                          Path::gateway));
 
+TEST_P(NbdSessionTest, FlushesAndASingleFuaFlagShowAWaitingClient) {
+  const auto write = [&](uint64_t offset, uint16_t flags = 0) {
+    EXPECT_OK(call({NbdCommand::write, flags, offset, 1, make_filled_buffer(1, 1)}));
+  };
+  write(0);
+  for (uint64_t offset = 1; offset < 4; ++offset) write(offset, nbd_command_flag_fua);
+  for (uint64_t offset = 4; offset < 8; ++offset) {
+    EXPECT_OK(call({.command = NbdCommand::flush}));
+    write(offset);
+  }
+  for (uint64_t offset = 8; offset < 30; ++offset) write(offset);
+  std::vector<uint64_t> expected_offsets{1};
+  for (uint64_t offset = 6; offset < 19; ++offset) expected_offsets.push_back(offset);
+  EXPECT_EQ(cluster_.get_disk().awaited_offsets, expected_offsets);
+}
+
 TEST_P(NbdSessionTest, ServesUnalignedWritesTrimsAndZeroes) {
   EXPECT_EQ(client_->get_info().size_bytes, disk_size);
   ASSERT_OK(cluster_.run(client_->write(4093, Buffer::copy_from(to_bytes("abcdefg")))));

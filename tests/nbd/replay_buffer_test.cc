@@ -10,7 +10,7 @@
 namespace varve::gateway {
 namespace {
 
-// The test is the client at one end of a socket pair, and the session at the other.
+// The test is the client at one end of a socket pair, and the front end at the other.
 class ReplayBufferTest : public testing::Test {
  protected:
   ReplayBufferTest() {
@@ -29,23 +29,30 @@ class ReplayBufferTest : public testing::Test {
     return std::string(to_string_view(get_object_bytes(nbd::NbdSimpleReply{.cookie = cookie})));
   }
   void restart() { buffer_ = ReplayBuffer::reopen(buffer_->get_memory_file()).value(); }
-  // Returns what the session receives after the client has sent bytes.
+  // Returns the whole requests that the front end takes after the client has sent bytes, each with
+  // its number in place of its cookie.
   std::string transfer_input(std::string_view bytes) {
     std::string input;
-    std::array<std::byte, 1001> piece{};
     do {
       bytes.remove_prefix(
           std::max<ssize_t>(0, ::write(client_->get_number(), bytes.data(), bytes.size())));
-      while (const size_t size = buffer_->take_input(piece))
-        input += to_string_view(std::span(piece).first(size));
+      for (auto header = buffer_->peek_request(); header && buffer_->is_request_whole();
+           header = buffer_->peek_request()) {
+        const Status refusal = buffer_->get_earlier_refusal();
+        header->cookie = buffer_->take_request();
+        refusals_[header->cookie] = refusal;
+        input += to_string_view(get_object_bytes(*header));
+        input += to_string_view(buffer_->get_payload(header->cookie));
+      }
     } while (buffer_->receive_input(server_->get_number()));
     return input;
   }
-  void add_output(std::string_view bytes) {
-    EXPECT_OK(buffer_->add_output({Buffer::copy_from(to_bytes(bytes))}));
+  void add_reply(uint64_t number) {
+    buffer_->begin_reply(to_bytes(encode_reply(buffer_->get_header(number).cookie)), 0);
+    buffer_->finish_reply(number);
   }
   std::string transfer_output() {
-    if (buffer_->has_output()) {
+    if (!buffer_->get_unsent_output().empty()) {
       EXPECT_TRUE(buffer_->send_output(server_->get_number()));
     }
     std::string output(1000, 0);
@@ -54,6 +61,7 @@ class ReplayBufferTest : public testing::Test {
     return output;
   }
 
+  std::map<uint64_t, Status> refusals_;  // By number.
   SharedDescriptor client_;
   SharedDescriptor server_;
   std::unique_ptr<ReplayBuffer> buffer_ = ReplayBuffer::create({}, {}, {}).value();
@@ -80,7 +88,7 @@ TEST_F(ReplayBufferTest, KeepsTheSessionThatReplacesItsFirst) {
 
 TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {
   std::mt19937 random(1);
-  std::map<uint64_t, std::string> pending_requests;  // As the session must see them, by number.
+  std::map<uint64_t, std::string> pending_requests;  // As the front end must see them, by number.
   std::string unsent_bytes;
   for (uint64_t step = 0, last_number = 0; step < 5000; ++step) {
     if (unsent_bytes.empty()) {
@@ -94,17 +102,15 @@ TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {
     unsent_bytes.erase(0, size);
 
     // The oldest request stays pending for long, as a slow read does.
-    std::string replies;
     std::string expected_output;
     std::erase_if(pending_requests, [&, is_oldest = true](const auto& entry) mutable {
       if (random() % (std::exchange(is_oldest, false) ? 100 : 3) != 0 ||
           (entry.first == last_number && !unsent_bytes.empty()))
         return false;
-      replies += encode_reply(entry.first);
+      add_reply(entry.first);
       expected_output += encode_reply(entry.first % 3);
       return true;
     });
-    add_output(replies);
     if (random() % 50 == 0) {
       buffer_->end_usage_period();
       while (buffer_->release_unused_memory()) continue;
@@ -113,9 +119,7 @@ TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {
       restart();
       std::string expected_input;
       for (const auto& [number, bytes] : pending_requests) {
-        const size_t sent_size = bytes.size() - (number == last_number ? unsent_bytes.size() : 0);
-        if (sent_size >= sizeof(nbd::NbdRequestHeader))
-          expected_input += bytes.substr(0, sent_size);
+        if (number != last_number || unsent_bytes.empty()) expected_input += bytes;
       }
       ASSERT_TRUE(transfer_input("") == expected_input) << "step=" << step;
     }
@@ -123,14 +127,16 @@ TEST_F(ReplayBufferTest, ReplaysExactlyThePendingRequestsAfterEveryRestart) {
   }
 }
 
-TEST_F(ReplayBufferTest, RemembersARefusalAndWhichRequestsAreReplayed) {
+TEST_F(ReplayBufferTest, KnowsARefusalOfVersion2AndWhichRequestsAreReplayed) {
   transfer_input(encode_write(7, 1, 'a') + encode_write(8, 1, 'b'));
-  buffer_->record_refusal(1, absl::ResourceExhaustedError("the cluster is full"));
+  // A gateway of cluster version 2 stored the error in the first byte of the request.
+  const uint8_t enospc_mark = 28;
+  ASSERT_EQ(::pwrite(buffer_->get_memory_file()->get_number(), &enospc_mark, 1, 64 * kibibyte), 1);
   restart();
   EXPECT_EQ(transfer_input(encode_write(9, 1, 'c')),
             encode_write(1, 1, 'a') + encode_write(2, 1, 'b') + encode_write(3, 1, 'c'));
-  EXPECT_EQ(buffer_->get_refusal(1).code(), StatusCode::kResourceExhausted);
-  EXPECT_OK(buffer_->get_refusal(2));
+  EXPECT_EQ(refusals_[1].code(), StatusCode::kResourceExhausted);
+  EXPECT_OK(refusals_[2]);
   EXPECT_TRUE(buffer_->is_replayed(2));
   EXPECT_FALSE(buffer_->is_replayed(3));
 }
@@ -156,46 +162,58 @@ TEST_F(ReplayBufferTest, TakesNoInputOfAClientForAMark) {
   }
 }
 
-TEST_F(ReplayBufferTest, ReplyWithoutAPendingRequestIsAnError) {
-  EXPECT_THAT(buffer_->add_output({Buffer::copy_from(to_bytes(encode_reply(1)))}),
-              nbd::HasError(StatusCode::kUnavailable, "is not pending"));
-}
-
-TEST_F(ReplayBufferTest, OffersOnlyWholeRequestsAndReplaysThemToo) {
-  const std::string input =
-      encode_write(7, 1, 'a') + encode_write(8, 2, 'b') + encode_write(9, 3, 'c');
-  buffer_ = ReplayBuffer::create({}, {}, to_bytes(input).first(input.size() - 1)).value();
-  std::string started_requests;
-  size_t max_size = 1;
-  const auto start_request = [&](const nbd::NbdRequestHeader& header, ByteSpan payload) {
-    if (payload.size() > max_size) return false;
-    started_requests += to_string_view(get_object_bytes(header));
-    started_requests += to_string_view(payload);
-    return true;
-  };
-  EXPECT_TRUE(buffer_->offer_requests(start_request));
-  EXPECT_EQ(started_requests, encode_write(1, 1, 'a'));
-  max_size = 3;
-  EXPECT_TRUE(buffer_->offer_requests(start_request));
-  EXPECT_EQ(started_requests, encode_write(1, 1, 'a') + encode_write(2, 2, 'b'));
-  EXPECT_EQ(transfer_input("c"), encode_write(3, 3, 'c'));
-  EXPECT_FALSE(buffer_->offer_requests(start_request));
+TEST_F(ReplayBufferTest, RestartDropsAnOpenReplyAndReplaysItsRequest) {
+  transfer_input(encode_write(7, 1, 'a') + encode_write(8, 1, 'b') + encode_write(9, 1, 'c'));
+  add_reply(2);
+  std::ranges::fill(buffer_->begin_reply(to_bytes(encode_reply(9)), 100), std::byte{0xff});
   restart();
-  EXPECT_EQ(transfer_input(""), started_requests + encode_write(3, 3, 'c'));
+  EXPECT_EQ(transfer_input(""), encode_write(1, 1, 'a') + encode_write(3, 1, 'c'));
+  EXPECT_EQ(transfer_output(), encode_reply(8));
 }
 
 TEST_F(ReplayBufferTest, DoesNotRepeatBytesThatWereSentAhead) {
-  const std::string reply = encode_reply(1);
-  transfer_input(encode_write(7, 1, 'a'));
-  add_output(reply.substr(0, 2));
+  const std::string reply = encode_reply(7);
+  transfer_input(encode_write(7, 1, 'a') + encode_write(8, 1, 'b'));
+  buffer_->append_byte_ahead(to_bytes(reply)[0]);
   std::string output = transfer_output();
   restart();
   transfer_input("");
-  for (const std::string& piece : {reply.substr(0, 1), reply.substr(1)}) {
-    add_output(piece);
-    output += transfer_output();
+  buffer_->begin_reply(to_bytes(encode_reply(8)), 100);
+  buffer_->append_byte_ahead(to_bytes(reply)[1]);
+  buffer_->cancel_reply();
+  output += transfer_output();
+  std::ranges::fill(buffer_->begin_reply(to_bytes(reply), 2), std::byte{'x'});
+  buffer_->append_byte_ahead(to_bytes(reply)[2]);
+  output += transfer_output();
+  EXPECT_EQ(output, reply.substr(0, 3));
+  buffer_->finish_reply(1);
+  add_reply(2);
+  EXPECT_EQ(output + transfer_output(), reply + "xx" + encode_reply(8));
+}
+
+// The output is never empty, so it must move to the start of its area while it is being sent.
+TEST_F(ReplayBufferTest, SlowReaderGetsEveryReplyFromBoundedMemory) {
+  std::mt19937 random(1);
+  std::string expected_output;
+  for (uint64_t number = 1; number <= 2000; ++number) {
+    transfer_input(encode_write(number, 0, 0));
+    const std::string data(random() % 100000, static_cast<char>(number));
+    copy_bytes(to_bytes(data),
+               buffer_->begin_reply(to_bytes(encode_reply(number)), data.size()).data());
+    buffer_->finish_reply(number);
+    expected_output += encode_reply(number) + data;
+    if (random() % 20 == 0) restart();
+    while (expected_output.size() > mebibyte) {
+      if (!buffer_->get_unsent_output().empty()) buffer_->send_output(server_->get_number());
+      std::string output(random() % 30000 + 1, 0);
+      output.resize(::read(client_->get_number(), output.data(), output.size()));
+      ASSERT_TRUE(expected_output.starts_with(output)) << "number=" << number;
+      expected_output.erase(0, output.size());
+    }
   }
-  EXPECT_EQ(output, encode_reply(7));
+  struct stat status{};
+  ASSERT_EQ(::fstat(buffer_->get_memory_file()->get_number(), &status), 0);
+  EXPECT_LT(status.st_blocks * 512, 8 * mebibyte);
 }
 
 TEST_F(ReplayBufferTest, ReleasesTheMemoryOfABurstInSmallSteps) {
@@ -205,7 +223,7 @@ TEST_F(ReplayBufferTest, ReleasesTheMemoryOfABurstInSmallSteps) {
     return static_cast<uint64_t>(status.st_blocks) * 512;
   };
   transfer_input(encode_write(7, 4 * mebibyte, 'a'));
-  add_output(encode_reply(1));
+  add_reply(1);
   EXPECT_EQ(transfer_output(), encode_reply(7));
   buffer_->end_usage_period();
   EXPECT_FALSE(buffer_->release_unused_memory());
@@ -224,7 +242,7 @@ TEST_F(ReplayBufferTest, ReleasesTheMemoryOfABurstInSmallSteps) {
 
 TEST_F(ReplayBufferTest, ReleasesTheMemoryOfAnEarlierProcessInFewSteps) {
   transfer_input(encode_write(7, 4 * mebibyte, 'a'));
-  add_output(encode_reply(1));
+  add_reply(1);
   EXPECT_EQ(transfer_output(), encode_reply(7));
   restart();
   EXPECT_EQ(transfer_input(""), "");

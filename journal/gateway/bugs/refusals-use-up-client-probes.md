@@ -21,6 +21,6 @@ No probe is skipped, and the owner is unchanged.
 
 **Not covered.** The one resumption takes a probe, so it counts among the [five takeovers of one write](takeovers-use-up-client-probes.md).
 
-**Tests.** `TcpClientGetsEveryRefusal`. `ReadDoesNotWaitForTheTrim` guards against the first rejected option. `HeldRefusalDoesNotResetTheProbeCount` fails with the former reset, which closes the client.
+**Tests.** `TcpClientGetsEveryRefusal`. `ReadDoesNotWaitForTheTrim` guards against the first rejected option. `RefusalBesideAStalledTrimKeepsTheClient`, formerly `HeldRefusalDoesNotResetTheProbeCount` fails with the former reset, which closes the client.
 
 **Cost.** A write or trim behind a refused write waits until those before the refusal are durable. Not measured.

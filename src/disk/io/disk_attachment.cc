@@ -224,8 +224,8 @@ class DiskAttachment final : public ReadingAttachment {
                 .queue_depth = get_value(disk_.unfolded.get_last_sequence()) + 1 -
                                get_value(get_durable_sequence()),
                 .time = stream_.context.runtime.get_monotonic_time(),
-                .max_round_trip_time =
-                    max_batch_delay + 2 * stream_.writer->get_smoothed_latency()});
+                .max_round_trip_time = max_batch_delay + 2 * stream_.writer->get_smoothed_latency(),
+                .is_client_waiting = request.is_client_waiting});
   }
 
   bool is_immutable() const override { return false; }

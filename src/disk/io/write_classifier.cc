@@ -24,8 +24,8 @@ log::WriteClass WriteClassifier::classify_write(const Write& write) {
   const bool has_journal = detect_journal(write.range);
   const bool is_closed_loop = detect_closed_loop(write);
   previous_write_ = write;
-  return has_journal || is_closed_loop ? log::WriteClass::synchronous
-                                       : log::WriteClass::asynchronous;
+  return write.is_client_waiting || has_journal || is_closed_loop ? log::WriteClass::synchronous
+                                                                  : log::WriteClass::asynchronous;
 }
 
 bool WriteClassifier::detect_journal(ByteRange range) {

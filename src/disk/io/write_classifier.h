@@ -17,6 +17,7 @@ class WriteClassifier {
     MonotonicTime time;
     // A client that reacts at once to each reply writes at least this often.
     Duration max_round_trip_time{};
+    bool is_client_waiting = false;  // Its flushes or its FUA flag say so.
   };
 
   log::WriteClass classify_write(const Write& write);
