@@ -1,6 +1,7 @@
 #include "control/collection_queries.h"
 
 #include "control/control_methods.h"
+#include "gc/erasure.h"
 #include "gc/gc_requests.h"
 
 namespace varve::control {
@@ -32,6 +33,18 @@ Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
                             co_await gc::compact_nodes(context, summary));
   response.set_reclaimed_bytes(reclaimed_bytes);
   *response.mutable_warnings() = summary.warnings();
+  co_return Status();
+}
+
+Task<Status> erase_garbage(meta::NodeContext context, ControllerLocator find_controller,
+                           admin::QueryResponse& response) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("erasure"));
+  const auto run_cycle = [&] {
+    return wait_for_cycle(context, /*nonce=*/0, gc::RequestKind::collection, find_controller);
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t reclaimed_bytes,
+                            co_await gc::erase_garbage(context, run_cycle));
+  response.set_reclaimed_bytes(reclaimed_bytes);
   co_return Status();
 }
 

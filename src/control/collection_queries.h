@@ -14,6 +14,10 @@ using ControllerLocator = std::function<std::string()>;
 Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
                              ControllerLocator find_controller, admin::QueryResponse& response);
 
+// See gc::erase_garbage.
+Task<Status> erase_garbage(meta::NodeContext context, ControllerLocator find_controller,
+                           admin::QueryResponse& response);
+
 // Adds to summary the disks that refer to objects which no node has.
 Task<Status> check_references(meta::NodeContext context, uint64_t nonce,
                               ControllerLocator find_controller, admin::ScrubSummary& summary);

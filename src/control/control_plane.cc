@@ -197,6 +197,9 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
     case admin::Query::kCollectGarbage:
       co_return co_await collect_garbage(
           context_, query.nonce(), [this] { return find_controller_address(); }, response);
+    case admin::Query::kEraseGarbage:
+      co_return co_await erase_garbage(
+          context_, [this] { return find_controller_address(); }, response);
     case admin::Query::kScrub:
       co_return co_await scrub_cluster(query.nonce(), *response.mutable_scrub());
     case admin::Query::kListGrants: {

@@ -21,6 +21,10 @@ inline constexpr rpc::Method find_unmarked_method{0x0518};   // GcLookup -> GcLo
 // GcJobRequest -> GcStripeResponse
 inline constexpr rpc::Method collect_stripes_method{0x0530};
 inline constexpr rpc::Method read_filters_method{0x0531};  // GcFilterRequest -> GcFilterPage
+// ErasureService serves these, with the messages of erasure_messages.proto.
+inline constexpr rpc::Method begin_erasure_method{0x0540};
+inline constexpr rpc::Method end_erasure_method{0x0541};
+inline constexpr rpc::Method erase_packs_method{0x0542};
 
 using PartitionList = google::protobuf::RepeatedField<uint32_t>;
 

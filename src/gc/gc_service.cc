@@ -56,6 +56,7 @@ GcService::GcService(meta::NodeContext context, rpc::RpcServer& server,
       store_node_(store_node),
       local_store_(store_node.get_local_store()),
       options_(options),
+      erasure_(server, store_node, options),
       task_job_(options.poll_duration, options.abandon_timeout),
       sweep_job_(options.poll_duration, reclaim_abandon_timeout),
       stripe_job_(options.poll_duration, reclaim_abandon_timeout),
@@ -102,6 +103,7 @@ Task<Result<GcSubscription>> GcService::subscribe_to_marks(GcSubscribeRequest re
   for (const auto partition : store_node_.get_held_partitions()) partitions.set(partition);
   VARVE_CO_ASSIGN_OR_RETURN(const auto subscription,
                             co_await local_store_.get_saved_marks().subscribe(epoch, partitions));
+  erasure_.observe_subscription(*subscription);
   GcSubscription response;
   response.set_id(get_value(subscription->id));
   *response.mutable_partitions() = to_partition_list(subscription->partitions);
@@ -125,6 +127,8 @@ Task<Result<GcTaskResponse>> GcService::poll_task(GcTaskRequest request) {
 }
 
 Task<Result<GcEmpty>> GcService::add_marks(GcMarkBatch batch) {
+  erasure_.add_marks(store::SubscriptionId{batch.subscription_id()},
+                     std::span(batch.marks().data(), batch.marks_size()));
   VARVE_CO_RETURN_IF_ERROR(co_await local_store_.get_saved_marks().add_marks(
       store::SubscriptionId{batch.subscription_id()},
       std::span(batch.marks().data(), batch.marks_size())));
@@ -146,6 +150,7 @@ Task<Result<GcEmpty>> GcService::complete_marks(GcCompletion completion) {
   for (const uint64_t id : completion.task_ids()) task_ids.push_back(store::MarkTaskId{id});
   VARVE_CO_RETURN_IF_ERROR(co_await local_store_.get_saved_marks().complete_marks(
       GcEpoch{completion.epoch()}, std::move(task_ids)));
+  co_await erasure_.complete_marks(GcEpoch{completion.epoch()});
   co_return GcEmpty();
 }
 
@@ -208,8 +213,10 @@ Task<Result<GcLookupResponse>> GcService::find_unmarked(GcLookup lookup) {
   for (size_t index = 0; index < hashes.size(); ++index) {
     const size_t later_index = std::min(index + 2 * store::prefetch_distance, hashes.size() - 1);
     marks.prefetch_mark(store::compute_mark(hashes[later_index], epoch));
-    response.add_is_match(!marks.find_mark(epoch, store::compute_mark(hashes[index], epoch))
-                               .value_or(is_rule_enforced("gc.unknown_mark_is_live")));
+    const store::Mark mark = store::compute_mark(hashes[index], epoch);
+    const bool is_marked =
+        marks.find_mark(epoch, mark).value_or(is_rule_enforced("gc.unknown_mark_is_live"));
+    response.add_is_match(!is_marked || !erasure_.find_mark(epoch, mark).value_or(true));
   }
   co_return response;
 }
@@ -247,6 +254,7 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   GcSweepResponse response;
   response.set_undecodable_block_count(co_await store_node_.check_swept_locators(
       result, std::bind_front(&GcService::find_live_blocks, this, epoch)));
+  VARVE_CO_RETURN_IF_ERROR(co_await erasure_.sweep_exactly(epoch));
   response.set_has_checked_all_locators(locator_check_.epoch == epoch &&
                                         locator_check_.initial_inconclusive_count ==
                                             scrubber.get_inconclusive_check_count());
@@ -278,11 +286,19 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
   const auto handle_cursor = [&](uint64_t cursor) {
     if (replaced_ids.empty()) stripe_progress_ = {epoch, cursor};
   };
+  const bool is_whole_share = replaced_ids.empty() && request.stripe_cursor() == 0;
+  Status lookup_status;
+  const auto find_live = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
+    const auto table = node.placement.get_table();
+    co_return co_await find_live_objects(context_, *table, epoch, std::move(hashes),
+                                         &lookup_status);
+  };
   store::StripeCollector collector(
       context_, node.placement, node.peers, cluster_store_,
       {.epoch = epoch,
-       .find_live_blocks = std::bind_front(&GcService::find_live_blocks, this, epoch),
+       .find_live_blocks = find_live,
        .max_garbage_ratio = max_garbage_ratio,
+       .erasure = is_whole_share ? erasure_.get_stripe_erasure(epoch) : std::nullopt,
        .replaced_ids = replaced_ids,
        .cursor = request.stripe_cursor(),
        .handle_cursor = handle_cursor,
@@ -290,6 +306,11 @@ Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) 
        .has_all_live_blocks = has_all_live_blocks});
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   const Status status = co_await collector.collect_stripes();
+  lookup_status.Update(status);
+  if (!is_whole_share) lookup_status = absl::AbortedError("a collector has failed");
+  erasure_.record_stripe_result(
+      epoch, lookup_status.ok() ? Result<std::set<store::StripeId>>(collector.get_unerased_ids())
+                                : lookup_status);
   const store::StripeCompactionResult& result = collector.get_result();
   spdlog::info(
       "gc stripe collection ended gc_epoch={} sampled_stripes={} dropped_stripes={} "

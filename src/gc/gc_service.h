@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gc/erasure_service.h"
 #include "gc/gc_options.h"
 #include "gc/gc_protocol.h"
 #include "gc/polled_job.h"
@@ -41,6 +42,7 @@ class GcService {
   store::StoreNode& store_node_;
   store::LocalStore& local_store_;
   GcOptions options_;
+  ErasureService erasure_;
   int64_t takeover_revision_ = 0;  // Of the newest coordinator that has assigned a task.
   GcTaskRequest last_task_;
   PolledJob<GcTaskResponse> task_job_;

@@ -15,8 +15,9 @@ constexpr Duration lookup_timeout = 5s;
 
 // Asks the owners of each hash in order, until one reports a match.
 Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::PartitionTable& table,
-                                     rpc::Method method, GcEpoch epoch, std::vector<Hash> hashes) {
-  std::vector<bool> is_match(hashes.size());
+                                     rpc::Method method, GcEpoch epoch, std::vector<Hash> hashes,
+                                     Status* error = nullptr) {
+  std::vector<bool> is_match(hashes.size()), has_response(hashes.size());
   const auto ask_owner = [&](std::string address, std::vector<size_t> indexes) -> Task<> {
     for (const auto slice : split_into_slices(std::span(indexes), max_lookup_hash_count)) {
       GcLookup lookup;
@@ -29,6 +30,7 @@ Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::Par
       if (!response.ok() || response->is_match_size() != std::ssize(slice)) co_return;
       for (int position = 0; position < response->is_match_size(); ++position) {
         is_match[slice[position]] = response->is_match(position);
+        has_response[slice[position]] = true;
       }
     }
   };
@@ -46,6 +48,8 @@ Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::Par
     }
     co_await requests.wait_until_empty();
   }
+  if (error != nullptr && std::ranges::count(has_response, false) > 0)
+    error->Update(absl::UnavailableError("no owner of a block has responded"));
   co_return is_match;
 }
 
@@ -70,9 +74,9 @@ Result<store::PartitionSet> select_partitions(std::span<const store::InventoryRe
 
 Task<std::vector<bool>> find_live_objects(meta::NodeContext context,
                                           const store::PartitionTable& table, GcEpoch epoch,
-                                          std::vector<Hash> hashes) {
+                                          std::vector<Hash> hashes, Status* error) {
   std::vector<bool> is_live =
-      co_await find_matches(context, table, find_unmarked_method, epoch, std::move(hashes));
+      co_await find_matches(context, table, find_unmarked_method, epoch, std::move(hashes), error);
   is_live.flip();
   co_return is_live;
 }

@@ -8,10 +8,10 @@ namespace varve::gc {
 
 // An element of the result is false only if a node that has every mark of the cycle of epoch lacks
 // that of the hash. The marks of puts and probes do not count. Nodes keep the marks from the end of
-// the walk until the end of the cycle.
+// the walk until the end of the cycle. error receives kUnavailable if no owner of a hash responds.
 Task<std::vector<bool>> find_live_objects(meta::NodeContext context,
                                           const store::PartitionTable& table, GcEpoch epoch,
-                                          std::vector<Hash> hashes);
+                                          std::vector<Hash> hashes, Status* error = nullptr);
 
 // An element of the result is true if an owner has reported that it has the object.
 Task<std::vector<bool>> find_stored_objects(meta::NodeContext context,

@@ -61,6 +61,17 @@ Buffer FrameWriter::take_frame_buffer(uint64_t body_size) {
   return buffer;
 }
 
+Task<Result<size_t>> FrameWriter::replace_files(uint64_t erasure_id) {
+  const auto [entry, is_new] = first_new_file_numbers_.try_emplace(erasure_id);
+  if (is_new) entry->second = pool_.stop_recycling_present_files();
+  if (pool_.has_releasable_old_file(current_file_)) {
+    is_switch_requested_ = true;
+    is_batch_queued_.notify_all();
+  }
+  may_lack_free_file_.notify_all();
+  return pool_.delete_old_files(entry->second);
+}
+
 bool FrameWriter::is_full() const {
   if (current_file_ == nullptr) return true;
   if (is_queue_full() || runtime_.get_monotonic_time() < device_full_until_) return true;
@@ -81,12 +92,15 @@ bool FrameWriter::is_stalled() const {
 
 Task<> FrameWriter::run_commit_loop() {
   while (true) {
+    if (std::exchange(is_switch_requested_, false) && device_status_.ok())
+      record_error(co_await switch_file());
     const Duration idle_timeout =
         current_file_ == nullptr ? full_device_retry_interval : options_.idle_timeout;
     if (queue_.empty() && !co_await is_batch_queued_.wait_for(idle_timeout)) {
       co_await release_idle_files();
       continue;
     }
+    if (queue_.empty()) continue;
     while (runtime_.get_monotonic_time() < queue_.front().commit_time && queue_.size() == 1) {
       co_await is_batch_queued_.wait_until(queue_.front().commit_time);
     }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "base/metrics.h"
 #include "log/log_file_pool.h"
@@ -23,6 +24,10 @@ class FrameWriter {
   // Copies batch, which is verified, and resolves when it is durable. A full device is
   // kResourceExhausted. A frame waits for the earliest commit_time of its batches.
   Future<Result<BatchLocation>> append_batch(const BufferChain& batch, MonotonicTime commit_time);
+
+  // Replaces the files that existed at the first call with erasure_id, whose stale frames can have
+  // any earlier write. Returns how many remain; call it again until their batches are folded.
+  Task<Result<size_t>> replace_files(uint64_t erasure_id);
 
   // True if a writer's batch must be refused. The remaining space is for recoverers' copies.
   bool is_full() const;
@@ -70,6 +75,8 @@ class FrameWriter {
   Condition is_batch_queued_;
   std::optional<MonotonicTime> commit_start_time_;
   Condition may_lack_free_file_;
+  std::map<uint64_t, uint64_t> first_new_file_numbers_;  // By erasure_id.
+  bool is_switch_requested_ = false;
   bool lacks_space_for_file_ = false;
   MonotonicTime device_full_until_;
   Status device_status_;

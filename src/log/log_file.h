@@ -20,6 +20,8 @@ struct LogFile : std::enable_shared_from_this<LogFile> {
   LogManifestEntry contents;
   // The newest durable manifest is in this file or lists it, so the file is not free.
   bool is_listed = false;
+  // It ascends with each file that this process creates, and is zero for the others.
+  uint64_t creation_number = 0;
 
   bool is_pinned() const { return weak_from_this().use_count() > 1; }
 };

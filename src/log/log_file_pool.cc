@@ -33,6 +33,7 @@ Task<Result<LogFile*>> LogFilePool::take_free_file(const LogFile* current_file) 
   is_file_awaited_ = true;
   const Semaphore::Permit lock = co_await mutex_.acquire();
   is_file_awaited_ = false;
+  VARVE_CO_RETURN_IF_ERROR(co_await delete_free_files_below(0));
   Status status;
   if (find_free_file() == nullptr) status = co_await create_file(compute_new_file_size());
   if (absl::IsResourceExhausted(status) && find_unpinned_file(current_file) == nullptr) {
@@ -61,6 +62,23 @@ Task<Status> LogFilePool::delete_unused_files() {
   co_return status;
 }
 
+Task<Result<size_t>> LogFilePool::delete_old_files(uint64_t creation_number) {
+  const Semaphore::Permit lock = co_await mutex_.acquire();
+  VARVE_CO_RETURN_IF_ERROR(co_await delete_free_files_below(0));
+  const size_t count = std::ranges::count_if(
+      files_, [&](const auto& file) { return file->creation_number < creation_number; });
+  if (count == 0)
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(options_.directory));
+  co_return count;
+}
+
+bool LogFilePool::has_releasable_old_file(const LogFile* current_file) const {
+  return std::ranges::any_of(files_, [&](const auto& file) {
+    return file->creation_number < min_recycled_number_ && file->is_listed &&
+           (file.get() == current_file || !file->is_pinned());
+  });
+}
+
 size_t LogFilePool::count_surplus_files() const {
   return std::max<size_t>(std::ranges::count(files_, false, &LogFile::is_listed), 1) - 1;
 }
@@ -76,7 +94,8 @@ Task<Status> LogFilePool::delete_free_files(size_t max_count) {
 Task<Status> LogFilePool::delete_free_files_below(uint64_t size) {
   while (true) {
     const auto file = std::ranges::find_if(files_, [&](const auto& candidate) {
-      return !candidate->is_listed && candidate->size < size;
+      return !candidate->is_listed &&
+             (candidate->size < size || candidate->creation_number < min_recycled_number_);
     });
     if (file == files_.end()) co_return Status();
     VARVE_CO_RETURN_IF_ERROR(co_await delete_file(**file));
@@ -171,6 +190,7 @@ Task<Status> LogFilePool::create_file(uint64_t size) {
   const auto file = std::make_shared<LogFile>();
   file->contents.file_index = find_unused_index();
   file->size = size;
+  file->creation_number = next_creation_number_++;
   const std::string path = get_log_file_path(options_.directory, file->contents.file_index);
   VARVE_CO_ASSIGN_OR_RETURN(file->file, co_await file_system_.open_file(path, OpenMode::create));
   const Status status = co_await initialize_file(*file);

@@ -28,6 +28,15 @@ class LogFilePool {
   // Deletes as many files as have not been needed since the previous call.
   Task<Status> delete_unused_files();
 
+  // From now on, the present files are deleted instead of recycled. Returns the creation_number of
+  // the next file.
+  uint64_t stop_recycling_present_files() { return min_recycled_number_ = next_creation_number_; }
+  // Deletes the free files that are no longer recycled, and returns how many files below
+  // creation_number remain.
+  Task<Result<size_t>> delete_old_files(uint64_t creation_number);
+  // True if a switch away from current_file would close or free a file that is no longer recycled.
+  bool has_releasable_old_file(const LogFile* current_file) const;
+
   // Describes the pinned files.
   std::vector<LogManifestEntry> create_manifest() const;
   // Frees the files that manifest, which is durable in current_file, does not list.
@@ -49,7 +58,7 @@ class LogFilePool {
   uint32_t find_unused_index() const;
   // These require mutex_.
   Task<Status> delete_file(const LogFile& file);
-  Task<Status> delete_free_files_below(uint64_t size);
+  Task<Status> delete_free_files_below(uint64_t size);  // And those that are no longer recycled.
   Task<Status> create_file(uint64_t size);
   Task<Status> initialize_file(LogFile& file);
   uint64_t compute_new_file_size() const;
@@ -62,6 +71,8 @@ class LogFilePool {
   std::vector<std::shared_ptr<LogFile>> files_;
   uint64_t total_bytes_ = 0;
   size_t min_surplus_count_ = 0;  // Since the last call of delete_unused_files.
+  uint64_t next_creation_number_ = 1;
+  uint64_t min_recycled_number_ = 0;
   bool is_file_awaited_ = false;
   Semaphore mutex_{1};  // Held while a file is created, taken or deleted.
 };

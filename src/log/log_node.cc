@@ -99,6 +99,8 @@ void LogNode::register_handlers(rpc::RpcServer& server) {
   register_raw(read_batch_method, &LogNode::handle_read_batch);
   server.register_message_handler<LogProbeRequest>(probe_log_node_method,
                                                    std::bind_front(&LogNode::handle_probe, this));
+  server.register_message_handler<ReplaceFilesRequest>(
+      replace_files_method, std::bind_front(&LogNode::handle_replace_files, this));
   server.register_message_handler<SealRequest>(seal_method,
                                                std::bind_front(&LogNode::handle_seal, this));
   server.register_message_handler<ReadEntriesRequest>(
@@ -245,6 +247,15 @@ Task<Result<LogProbeResponse>> LogNode::handle_probe(LogProbeRequest request) {
                                 1ns);
   }
   response.set_start_count(registration_.get_record().start_count());
+  co_return response;
+}
+
+Task<Result<ReplaceFilesResponse>> LogNode::handle_replace_files(ReplaceFilesRequest request) {
+  VARVE_CO_RETURN_IF_ERROR(check_request(NodeId{request.node_id()}));
+  VARVE_CO_ASSIGN_OR_RETURN(const size_t count,
+                            co_await frames_->replace_files(request.erasure_id()));
+  ReplaceFilesResponse response;
+  response.set_old_file_count(count);
   co_return response;
 }
 

@@ -56,6 +56,7 @@ class LogNode {
   // batch is empty in a heartbeat.
   Task<Result<BufferChain>> handle_append(AppendHeader header, BufferChain batch, bool is_periodic);
   Task<Result<LogProbeResponse>> handle_probe(LogProbeRequest request);
+  Task<Result<ReplaceFilesResponse>> handle_replace_files(ReplaceFilesRequest request);
   Task<Result<SealResponse>> handle_seal(SealRequest request);
   Task<Result<ReadEntriesResponse>> handle_read_entries(ReadEntriesRequest request);
   Task<Result<BufferChain>> handle_read_payloads(Buffer body);

@@ -19,6 +19,7 @@ inline constexpr rpc::Method copy_batch_method{0x0207};
 // 0x0208 is reserved. A writer of release 0.1.0 tries it, and falls back to append_method.
 // Like append_method, for a batch that leaves at a tick. From cluster version 2 on.
 inline constexpr rpc::Method periodic_append_method{0x0209};
+inline constexpr rpc::Method replace_files_method{0x0220};
 
 inline constexpr uint32_t append_protocol_version = 1;
 

@@ -144,8 +144,9 @@ struct SweepResult {
   SweptLocators locators{};  // Of the last call only.
 };
 
-// economical tolerates max_garbage_ratio while the free space allows it.
-enum class CompactionGoal : uint8_t { economical, thorough };
+// economical tolerates max_garbage_ratio while the free space allows it. erasure leaves no pack
+// that has a deleted or torn record, or fails.
+enum class CompactionGoal : uint8_t { economical, thorough, erasure };
 
 struct CompactionResult {
   uint64_t deleted_pack_count = 0;

@@ -1,26 +1,48 @@
-"""What remains on the nodes' devices of a disk that was purged."""
+"""`cluster gc --erase` leaves no purged data in any file of any node."""
 
 import random
 
-import pytest
-
 from local_cluster import MEBIBYTE
-from nbd_client import NbdClient
+from nbd_client import NbdClient, read_export
+
+BLOCK_SIZE = 4096
 
 
-@pytest.mark.xfail(strict=True, raises=LookupError,
-                   reason="collection frees space, but overwrites neither packs nor log files")
-def test_purge_and_collection_leave_no_data_on_any_node(cluster):
-    block = random.randbytes(4096)
-    cluster.create_disk("disk", MEBIBYTE)
-    with NbdClient(cluster.nodes[1].address, "disk") as client:
-        client.write(0, block)
-    cluster.run("disk", "delete", "disk", "--force")
-    cluster.run("disk", "purge", "disk", "--yes")
-    cluster.run("cluster", "gc")
-    for node in cluster.nodes.values():
-        node.kill()
+def find_files_with_blocks(cluster, blocks):
+    paths = []
     for node in cluster.nodes.values():
         for path in node.directory.rglob("*"):
-            if path.is_file() and block[2048:2112] in path.read_bytes():
-                raise LookupError(f"{path} still has the purged block")
+            contents = path.read_bytes() if path.is_file() else b""
+            if any(block[3072:3136] in contents for block in blocks):
+                paths.append(path)
+    return paths
+
+
+def test_purge_and_erasure_leave_no_data_on_any_node(start_cluster, layout_flag):
+    """The purged blocks are a small part of the stripes and packs that hold them."""
+    cluster = start_cluster(layout_flag)
+    kept = random.randbytes(2 * MEBIBYTE)
+    purged = [random.randbytes(BLOCK_SIZE) for _ in range(4)]
+    cluster.create_disk("kept", len(kept))
+    cluster.create_disk("purged", 4 * MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "purged") as client:
+        client.write(0, purged[0] + kept[:MEBIBYTE] + purged[1])
+        client.write(2 * MEBIBYTE, purged[2])
+        client.write(3 * MEBIBYTE + 2048, purged[3][2048:])
+    with NbdClient(cluster.nodes[1].address, "kept") as client:
+        client.write(0, kept)
+    cluster.run("disk", "delete", "purged", "--force")
+    cluster.run("disk", "purge", "purged", "--yes")
+    cluster.run("cluster", "gc", "--erase")
+    assert read_export(cluster.nodes[2].address, "kept") == kept
+    for node in cluster.nodes.values():
+        node.kill()
+    assert find_files_with_blocks(cluster, [kept[:BLOCK_SIZE], kept[-BLOCK_SIZE:]])
+    assert not find_files_with_blocks(cluster, purged)
+
+
+def test_erasure_fails_and_names_a_node_that_is_down(cluster):
+    cluster.nodes[4].kill()
+    result = cluster.run("cluster", "gc", "--erase", check=False)
+    assert result.returncode != 0
+    assert "node_ids=[4]" in result.stderr

@@ -137,7 +137,9 @@ TEST(GcFalsePositiveTest, LocatorsOfACollectedStripeAreNoLoss) {
     run_jobs<GcStripeResponse>(cluster, collect_stripes_method, epoch, cluster.get_store_ids());
     const store::PartitionTable table = cluster.read_table();
     cluster.run(owner.call(cluster.find_store_role(owner_id)->check_swept_locators(
-        sweep, std::bind_front(find_live_objects, owner.get_context(), std::cref(table), epoch))));
+        sweep, [&](std::vector<Hash> hashes) {
+          return find_live_objects(owner.get_context(), table, epoch, std::move(hashes));
+        })));
     EXPECT_TRUE(sweep.intact_partitions[store::get_partition(blocks[0].hash)])
         << "is_live=" << is_live;
   }

@@ -50,6 +50,36 @@ TEST_F(LogNodeTest, KeepsBatchesAcrossRestarts) {
   EXPECT_EQ(get_node_status().start_count, 11);
 }
 
+TEST_F(LogNodeTest, ReplacesItsFilesOnceTheirBatchesAreFolded) {
+  const auto has_payload = [&](uint64_t sequence) {
+    const Buffer payload = create_test_entry(sequence, TestStream::default_payload_size).payload;
+    return std::ranges::any_of(disk_.list_files(), [&](const std::string& path) {
+      const simulator::FileContents& contents = disk_.get_contents(path);
+      const Buffer bytes = contents.read(0, contents.get_size());
+      return to_string_view(bytes).find(to_string_view(payload)) != std::string_view::npos;
+    });
+  };
+  const auto count_old_files = [&] {
+    ReplaceFilesRequest request;
+    request.set_node_id(get_value(node_id_));
+    request.set_erasure_id(7);
+    const Result<Buffer> response = send_request(replace_files_method, serialize_message(request));
+    cluster_.run_for(100ms);
+    return parse_message<ReplaceFilesResponse>(response.value())->old_file_count();
+  };
+  ASSERT_OK(stream_.write_entries(3));
+  for (int count = 0; count < 3; ++count) EXPECT_GT(count_old_files(), 0);
+  EXPECT_TRUE(has_payload(3));
+  ASSERT_OK(stream_.commit_fold());
+  ASSERT_OK(stream_.write_entries(3));
+  count_old_files();
+  EXPECT_EQ(count_old_files(), 0);
+  EXPECT_FALSE(has_payload(3));
+  EXPECT_TRUE(has_payload(6));
+  EXPECT_FALSE(has_loss_after_restart());
+  EXPECT_OK(stream_.recover_and_check());
+}
+
 TEST_F(LogNodeTest, DetectsEmptyDisk) {
   cluster_.wipe_node(node_index_);
   EXPECT_EQ(get_node_status().lost_through_start_count, 1);

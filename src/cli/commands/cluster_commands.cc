@@ -139,9 +139,13 @@ Task<Status> run_status(Session& session, const NoArguments& /*arguments*/) {
   co_return absl::UnavailableError(status.wait_reasons(0));
 }
 
-Task<Status> run_gc(Session& session, const NoArguments& /*arguments*/) {
+struct GcArguments {
+  bool should_erase = false;
+};
+
+Task<Status> run_gc(Session& session, const GcArguments& arguments) {
   admin::Query query;
-  query.mutable_collect_garbage();
+  arguments.should_erase ? query.mutable_erase_garbage() : query.mutable_collect_garbage();
   VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await run_with_progress(
                                                      "Collecting", session.admin.run_query(query)));
   print_result(
@@ -245,9 +249,11 @@ void add_cluster_commands(CommandLine& command_line) {
   command_line.add_command(
       group, {"status", "Probe every node and report the health", "varve cluster status --json"},
       run_status);
-  command_line.add_command(
+  auto gc = command_line.add_command(
       group, {"gc", "Expire history and reclaim its space now, and wait", "varve cluster gc"},
       run_gc);
+  gc.app.add_flag("--erase", gc.arguments.should_erase,
+                  "Rewrite every file that has purged or expired data, on all nodes");
   command_line.add_command(
       group, {"scrub", "Verify and repair every stored copy now, and wait", "varve cluster scrub"},
       run_scrub);

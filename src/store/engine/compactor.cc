@@ -58,7 +58,7 @@ std::vector<PackId> select_victims(std::vector<CompactionCandidate> packs,
 
 double select_garbage_ratio(const LocalStoreOptions& options, const StoreUsage& usage,
                             CompactionGoal goal) {
-  if (goal == CompactionGoal::thorough || usage.is_full) return options.thorough_garbage_ratio;
+  if (goal != CompactionGoal::economical || usage.is_full) return options.thorough_garbage_ratio;
   // Garbage may take half of the space that live objects and the reserves leave. The rest takes the
   // puts until the next cycle, and the repair of other nodes.
   const uint64_t spare_bytes = subtract_saturating(usage.stored_bytes + usage.headroom_bytes,
@@ -90,8 +90,12 @@ Task<Status> Compactor::compact_packs(CompactionGoal goal, CompactionResult& res
   // Deleting these needs no space, and may free what the copies need.
   VARVE_CO_RETURN_IF_ERROR(co_await delete_dead_packs(result));
   VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await puncher_.punch_holes(result)));
-  const std::vector<PackId> victims =
-      co_await find_victims(select_garbage_ratio(options_, space_.get_usage(), goal));
+  std::vector<PackId> victims;
+  if (goal == CompactionGoal::erasure) {
+    VARVE_CO_ASSIGN_OR_RETURN(victims, co_await find_packs_to_erase());
+  } else {
+    victims = co_await find_victims(select_garbage_ratio(options_, space_.get_usage(), goal));
+  }
   Status status;
   for (std::span<const PackId> rest = victims; !rest.empty();) {
     // The survivors of a group fill about one pack. A full store frees each victim at once.
@@ -108,7 +112,27 @@ Task<Status> Compactor::compact_packs(CompactionGoal goal, CompactionResult& res
   }
   // Packs for puts that were closed while they were empty.
   if (!victims.empty()) status.Update(co_await delete_dead_packs(result));
+  const auto exists = [&](PackId id) { return table_.find_pack(id) != nullptr; };
+  if (goal == CompactionGoal::erasure && std::ranges::any_of(victims, exists))
+    status.Update(absl::ResourceExhaustedError("the store has no space to rewrite a pack"));
   co_return status;
+}
+
+Task<Result<std::vector<PackId>>> Compactor::find_packs_to_erase() {
+  {
+    const Semaphore::Permit step = co_await step_mutex_.acquire();
+    VARVE_CO_RETURN_IF_ERROR(co_await close_pack_with_garbage());
+  }
+  std::vector<PackId> pack_ids;
+  for (const CompactionCandidate& pack : co_await list_closed_packs(/*lists_only_sparse=*/false)) {
+    const PackState& state = *table_.find_pack(pack.pack_id);
+    bool is_clean = state.live_count == state.object_count;
+    if (is_clean) {
+      VARVE_CO_ASSIGN_OR_RETURN(is_clean, co_await reader_.has_footer(pack.pack_id));
+    }
+    if (!is_clean) pack_ids.push_back(pack.pack_id);
+  }
+  co_return pack_ids;
 }
 
 Task<std::vector<CompactionCandidate>> Compactor::list_closed_packs(bool lists_only_sparse) {

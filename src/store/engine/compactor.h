@@ -53,6 +53,7 @@ class Compactor {
   Task<Status> compact_packs(CompactionGoal goal, CompactionResult& result);
   Task<std::vector<CompactionCandidate>> list_closed_packs(bool lists_only_sparse);
   Task<std::vector<PackId>> find_victims(double max_garbage_ratio);
+  Task<Result<std::vector<PackId>>> find_packs_to_erase();
   Task<Status> compact_group(std::span<const PackId> pack_ids, CompactionResult& result);
   Task<Status> delete_dead_packs(CompactionResult& result);
   Task<Status> copy_live_objects(PackId pack_id, CompactionResult& result);

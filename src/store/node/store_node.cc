@@ -101,6 +101,8 @@ LocalStore& StoreNode::get_local_store() { return *components_->store; }
 
 StripeNode& StoreNode::get_stripe_node() { return components_->stripes; }
 
+bool StoreNode::has_excluded_device() const { return components_->options.has_excluded_device; }
+
 DirectReadPlanner StoreNode::get_direct_read_planner() {
   return std::bind_front(&StoreService::plan_direct_reads, &components_->service);
 }

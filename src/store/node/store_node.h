@@ -22,6 +22,7 @@ class StoreNode {
 
   LocalStore& get_local_store();
   StripeNode& get_stripe_node();
+  bool has_excluded_device() const;
   // The result may be called on any event loop while this object exists.
   DirectReadPlanner get_direct_read_planner();
   // The partitions of which this node may hold objects, as an owner or otherwise; ascending.

@@ -220,6 +220,14 @@ Task<Result<std::vector<IndexEntry>>> PackReader::read_live_entries(PackId pack_
   co_return select_live_entries(pack_id, listing, object_count);
 }
 
+Task<Result<bool>> PackReader::has_footer(PackId pack_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto file, co_await open_pack(pack_id));
+  if (!file) co_return false;
+  VARVE_CO_ASSIGN_OR_RETURN(const PackListing listing,
+                            co_await read_pack_listing(*file, pack_id, files_.get_store_id()));
+  co_return listing.has_footer;
+}
+
 std::vector<IndexEntry> PackReader::select_live_entries(PackId pack_id, const PackListing& listing,
                                                         uint32_t object_count) {
   std::vector<IndexEntry> live_entries;

@@ -24,6 +24,8 @@ class PackReader {
                                      Priority priority);
   // Returns the entries of pack_id that are live, in file order.
   Task<Result<std::vector<IndexEntry>>> read_live_entries(PackId pack_id);
+  // False for a pack that was not closed, which can end with a torn write.
+  Task<Result<bool>> has_footer(PackId pack_id);
   // Returns the elements of listing that are live. Marks as deleted the live ordinals below
   // object_count, which was read before listing, that listing lacks.
   std::vector<IndexEntry> select_live_entries(PackId pack_id, const PackListing& listing,

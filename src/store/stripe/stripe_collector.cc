@@ -121,8 +121,16 @@ std::vector<StripeCollector::Selection> StripeCollector::take_failed_selections(
   return selections;
 }
 
+bool StripeCollector::is_subject_to_erasure(StripeId id) const {
+  const std::optional<StripeErasure>& erasure = collection_.erasure;
+  return erasure && (!erasure->stripe_ids || erasure->stripe_ids->contains(id));
+}
+
 void StripeCollector::record_outcome(StripeId id, const Status& status) {
-  if (status.ok()) progress_time_ = context_.runtime.get_monotonic_time();
+  if (status.ok()) {
+    progress_time_ = context_.runtime.get_monotonic_time();
+    unerased_ids_.erase(id);
+  }
   if (absl::IsResourceExhausted(status)) {
     space_errors_[id] = status;
   } else {
@@ -175,10 +183,12 @@ std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& tab
                                                        const InventoryPage& page) {
   std::vector<StripeId> ids;
   for (const auto& [id, inventory] : page.stripes) {
-    const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
-    if (inventory.is_used && age < min_age_of_used_stripe) continue;
     if (inventory.copies.empty() || (!selection.ids.empty() && !selection.ids.contains(id)))
       continue;
+    if (is_subject_to_erasure(id)) unerased_ids_.insert(id);
+    const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
+    const bool is_from_earlier_cycle = is_subject_to_erasure(id) && collection_.erasure->stripe_ids;
+    if (inventory.is_used && age < min_age_of_used_stripe && !is_from_earlier_cycle) continue;
     // The fragments that are left may be needed when a node returns.
     if (inventory.is_decodable(table.groups[id.group_index].code) ||
         (page.status.ok() && (inventory.is_partial || page.proves_absence))) {
@@ -204,8 +214,9 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
           co_await manifests_.read_manifests(id, table.groups[id.group_index].code, inventory);
       record_error(id, manifest.status());
       if (manifest.ok())
-        samples.push_back({id, inventory.is_used, manifest->size(),
-                           sample_manifest(*manifest, context_.runtime)});
+        samples.push_back(
+            {id, inventory.is_used, manifest->size(),
+             is_subject_to_erasure(id) ? *manifest : sample_manifest(*manifest, context_.runtime)});
       co_await yield_if_due(Priority::marking);
       co_return Status();
     };
@@ -262,8 +273,10 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
     auto [garbage_ratio, is_victim] =
         evaluate_garbage(garbage.dead_ratio + garbage.duplicate_ratio, expansion);
     if (page.status.ok()) {
-      is_victim |= !inventory.is_decodable(group.code) || table->needs_narrowing(group) ||
-                   can_free_full_member(placement_, peers_, group);
+      // A parity fragment of an undecodable stripe can reveal blocks that no manifest lists.
+      if (garbage.dead_ratio == 0 && inventory.is_decodable(group.code)) unerased_ids_.erase(id);
+      is_victim |= unerased_ids_.contains(id) || !inventory.is_decodable(group.code) ||
+                   table->needs_narrowing(group) || can_free_full_member(placement_, peers_, group);
     } else {
       // An absent member frees no space yet, and a put cannot deduplicate against its stripes.
       const bool is_due = garbage_ratio > collection_.max_garbage_ratio;

@@ -5,12 +5,18 @@
 
 namespace varve::store {
 
+// Has a collector examine every block of a stripe, and compact the stripe if any is dead.
+struct StripeErasure {
+  std::optional<std::set<StripeId>> stripe_ids;  // By default all stripes.
+};
+
 struct StripeCollection {
   // A cycle whose marking is complete.
   GcEpoch epoch{};
   LiveBlockFinder find_live_blocks;
   // A stripe is compacted if more than this share of its bytes is garbage.
   double max_garbage_ratio = 0;
+  std::optional<StripeErasure> erasure{};
   // If not empty, the node takes its share of the groups of these nodes instead of its own.
   std::set<NodeId> replaced_ids{};
   // Failed groups and stripes are tried again until none has succeeded for this long.
@@ -46,6 +52,8 @@ class StripeCollector {
   Task<Status> collect_stripes();
   const StripeCompactionResult& get_result() const { return compactor_.get_result(); }
   uint64_t get_sampled_stripe_count() const { return sampled_stripe_count_; }
+  // The listed stripes of StripeCollection::erasure that may still have a dead block.
+  const std::set<StripeId>& get_unerased_ids() const { return unerased_ids_; }
 
  private:
   struct Estimate {
@@ -60,6 +68,7 @@ class StripeCollector {
 
   // Fails only if the epoch has ended.
   Task<Status> collect_selection(Selection selection);
+  bool is_subject_to_erasure(StripeId id) const;
   void record_outcome(StripeId id, const Status& status);
   // Ignores an ok status. After a transient error, the next pass tries the stripe again.
   void record_error(StripeId id, const Status& status);
@@ -86,6 +95,7 @@ class StripeCollector {
   std::vector<Selection> unlisted_selections_;
   std::map<GroupIndex, std::set<StripeId>> failed_ids_;
   std::map<StripeId, Status> space_errors_;
+  std::set<StripeId> unerased_ids_;
   MonotonicTime progress_time_;
   size_t stripes_since_cursor_ = 0;
   uint64_t sampled_stripe_count_ = 0;
