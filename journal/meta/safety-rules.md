@@ -12,6 +12,20 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `meta.progress_outlives_process` | `sim`: `RestartedNodesRefuseAnOlderEtcd` | [rollback-check](decisions/rollback-check.md) |
 | Later writes to an older etcd do not hide its loss. | `meta.commit_raises_identity` | `sim`: `OlderEtcdIsRefusedAfterItHasPassedTheLostRevisions` | [rollback-check](decisions/rollback-check.md) |
 | One node that knows of a lost change stops all. | `meta.peers_share_progress` | `sim`: `OneNodeWithItsProgressKeepsAllOthersFromStarting` | [rollback-check](decisions/rollback-check.md) |
+| A node acts only on revisions that are journaled. | `meta.commit_waits_for_journal` | `meta`: `CommitReturnsOnlyOnceItIsJournaled` | [metadata-journal](decisions/metadata-journal.md) |
+| | `meta.read_waits_for_journal` | `meta`: `ReadsReturnOnlyWhatIsJournaled` | [metadata-journal](decisions/metadata-journal.md) |
+| A journaled revision is on three nodes. | `meta.journal_needs_three_copies` | `meta`: `TwoCopiesAreNotEnough` | [metadata-journal](decisions/metadata-journal.md) |
+| A holder keeps its file until a newer one is synced. | `meta.journal_keeps_previous_file` | `meta`: `PowerLossKeepsEverySyncedRevision` | [metadata-journal](decisions/metadata-journal.md) |
+| A full device does not stop commits. | `meta.journal_reserves_space` | `meta`: `FullDeviceAcceptsChanges` | [metadata-journal](decisions/metadata-journal.md) |
+| A paused member of etcd does not stop commits. | `meta.journal_replaces_stalled_watch` | `meta`: `StalledWatchesAreReplaced` | [metadata-journal](decisions/metadata-journal.md) |
+| A recovery hears a node that has every journaled revision. | `meta.recovery_needs_all_but_two_nodes` | `meta`: `RecoveryWaitsForAllButTwoNodes` | [metadata-journal](decisions/metadata-journal.md) |
+| | `meta.empty_node_counts_as_missing` | `meta`: `EmptyNodeCountsAsMissing` | [metadata-journal](decisions/metadata-journal.md) |
+| | `meta.recovery_takes_newest_journal` | `meta`: `RecoveryTakesTheNewestJournal` | [metadata-journal](decisions/metadata-journal.md) |
+| A former etcd gets nothing journaled. | `meta.recovery_seals_holders` | `meta`: `FormerEtcdGetsNothingJournaled` | [metadata-journal](decisions/metadata-journal.md) |
+| | `meta.seal_outlives_process` | `meta`: `FormerEtcdGetsNothingJournaledAfterARestart` | [metadata-journal](decisions/metadata-journal.md) |
+| No node uses the keys of an incomplete recovery. | `meta.recovery_is_published_last` | `meta`: `NoNodeUsesTheKeysOfAnInterruptedRecovery` | [metadata-journal](decisions/metadata-journal.md) |
+| Revisions grow through a recovery. | `meta.recovery_offsets_revisions` | `meta`: `RevisionsKeepGrowingThroughRecoveries` | [metadata-journal](decisions/metadata-journal.md) |
+| A log node that restarts for a recovery proves an absence only if it has its last position. | `log.handover_checks_position` | `sim`: `LogThatIsRolledBackDuringTheRestartProvesNoAbsence` | [metadata-journal](decisions/metadata-journal.md) |
 | A plain read is only a hint. | `log.confirm_deletion` | `log`: `ConfirmsDeletionWithExactRead` | [log](../log/decisions/log.md) |
 | An administrative change is applied at most once. | `control.claim_change_once` | `control`: `DoesNotApplyARequestThatWaitedInAPausedNode` | [control-plane](../control/decisions/control-plane.md) |
 | No change is applied after its command has returned. | `meta.commit_compares_guard` | `sim`: `ResentGrantDoesNotReturnAfterItsRevocation` | [stale-owner-request](../disk/bugs/stale-owner-request.md) |

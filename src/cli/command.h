@@ -127,6 +127,7 @@ Result<Duration> parse_retention(std::string_view text);
 // One function per file of commands.
 void add_cluster_commands(CommandLine& command_line);
 void add_renew_command(CommandLine& command_line, CLI::App& cluster_group);
+void add_etcd_recovery_commands(CommandLine& command_line, CLI::App& cluster_group);
 void add_node_commands(CommandLine& command_line);
 void add_gateway_command(CommandLine& command_line);
 void add_reconnect_command(CommandLine& command_line, CLI::App& disk_group);

@@ -36,13 +36,13 @@ Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Dur
                          hello.cluster_id(), options_.cluster_id);
   }
   co_return Peer{std::move(address), hello.cluster_time_ns(), hello.lacks_etcd(),
-                 hello.etcd_refusal()};
+                 hello.etcd_refusal(), hello.is_down()};
 }
 
 Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
   const size_t address_count = options_.control_addresses.size();
   std::optional<Peer> selected_peer;
-  std::optional<Peer> peer_without_etcd;
+  std::optional<Peer> impaired_peer;
   Status error;
   Condition has_response;
   const auto try_address = [&](size_t address_index) -> Task<> {
@@ -55,8 +55,8 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
       if (error.ok() || !is_transient_error(peer.status()) ||
           (is_starting && is_transient_error(error)))
         error = peer.status();
-    } else if (peer->lacks_etcd) {
-      peer_without_etcd = *std::move(peer);
+    } else if (peer->lacks_etcd || peer->is_down) {
+      if (!impaired_peer || !peer->lacks_etcd) impaired_peer = *std::move(peer);
     } else if (!selected_peer) {
       selected_peer = *std::move(peer);
       first_address_index_ = address_index;
@@ -70,12 +70,12 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
     attempts.spawn(try_address((first_index + count) % address_count));
     if (!attempts.empty()) co_await has_response.wait_for(hello_hedge_delay);
   }
-  while (!selected_peer && !peer_without_etcd && !attempts.empty()) co_await has_response.wait();
+  while (!selected_peer && !impaired_peer && !attempts.empty()) co_await has_response.wait();
   const MonotonicTime deadline = runtime_.get_monotonic_time() + etcd_probe_timeout;
   while (!selected_peer && !attempts.empty() && co_await has_response.wait_until(deadline)) {
   }
   if (selected_peer) co_return *std::move(selected_peer);
-  if (peer_without_etcd) co_return *std::move(peer_without_etcd);
+  if (impaired_peer) co_return *std::move(impaired_peer);
   if (absl::IsPermissionDenied(error)) {
     co_return make_error(error.code(), "this command needs an administrator's credential: {}",
                          error);

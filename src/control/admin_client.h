@@ -51,6 +51,7 @@ class AdminClient {
     int64_t cluster_time_ns = 0;
     bool lacks_etcd = false;
     std::string etcd_refusal;
+    bool is_down = false;
   };
   struct Attempt {
     bool was_node_unresponsive = false;

@@ -58,6 +58,13 @@ Task<Status> LogNode::start() {
                                                         options_.directory, record.salt()));
   VARVE_CO_RETURN_IF_ERROR(
       co_await registration_.register_start(log.newest_position, log.has_damage));
+  const LogHandover& handover = options_.handover;
+  const bool has_handed_over_frames =
+      log.newest_position >= FramePosition{handover.start_count, handover.synced_frame_number} ||
+      !is_rule_enforced("log.handover_checks_position");
+  const bool is_intact = handover.start_count != 0 && has_handed_over_frames &&
+                         handover.start_count + 1 == record.start_count();
+  first_intact_start_count_ = is_intact ? handover.first_intact_start_count : record.start_count();
   for (StoredBatch& batch : log.batches) {
     for_each_entry_record(batch.prefix, [this](const EntryRecord& entry, PayloadOffsets) {
       latest_scanned_timestamp_ =
@@ -118,6 +125,12 @@ LogNodeStatus LogNode::get_status() const {
           .device_status = check_request(context_.node_id)};
 }
 
+LogHandover LogNode::stop_for_restart() {
+  is_stopped_ = true;
+  const FramePosition position = frames_->get_synced_position();
+  return {position.start_count, position.frame_number, first_intact_start_count_};
+}
+
 Task<> LogNode::run_high_water_mark_publisher() {
   while (true) {
     co_await sleep_for(options_.maintenance_interval);
@@ -142,6 +155,7 @@ Status LogNode::check_request(NodeId node_id) const {
     return make_error(StatusCode::kUnavailable, "a request for node_id={} reached node_id={}",
                       node_id, context_.node_id);
   }
+  if (is_stopped_) return make_error(StatusCode::kUnavailable, "node_id={} restarts", node_id);
   VARVE_RETURN_IF_ERROR(registration_.get_status());
   return frames_->get_device_status();
 }
@@ -181,6 +195,7 @@ Task<Status> LogNode::store_batch(IndexedStream& stream, BufferChain batch, bool
   const Future<Result<BatchLocation>> location = frames_->append_batch(batch, commit_time);
   batch.clear();  // The connection can receive the next batch into the same memory.
   VARVE_CO_ASSIGN_OR_RETURN(stored.location, co_await location.wait_for_value());
+  if (is_stopped_) co_return check_request(context_.node_id);
   streams_.insert_batch(stream, std::move(stored));
   co_return Status();
 }
@@ -264,6 +279,7 @@ Task<Result<SealResponse>> LogNode::handle_seal(SealRequest request) {
   SealResponse response;
   response.set_start_count(registration_.get_record().start_count());
   response.set_lost_through_start_count(registration_.get_record().lost_through_start_count());
+  response.set_first_intact_start_count(first_intact_start_count_);
   response.set_acknowledged_through(get_value(stream->acknowledged_through));
   for (auto batch = stream->batches.upper_bound(stream->acknowledged_through);
        batch != stream->batches.end(); ++batch) {

@@ -34,6 +34,8 @@ class LogNode {
   Status get_device_status() const { return frames_->get_device_status(); }
   // Of the entries, folded or not, that the files held at the start.
   WallTime get_latest_scanned_timestamp() const { return latest_scanned_timestamp_; }
+  // Refuses all further requests, and acknowledges no pending one.
+  LogHandover stop_for_restart();
 
  private:
   LogNode(meta::NodeContext context, LogNodeOptions options);
@@ -72,6 +74,8 @@ class LogNode {
   LogIndex streams_;
   BatchReader reader_;
   WallTime latest_scanned_timestamp_;
+  uint64_t first_intact_start_count_ = 0;
+  bool is_stopped_ = false;
   TaskGroup tasks_;
 };
 

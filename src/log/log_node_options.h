@@ -7,6 +7,14 @@
 
 namespace varve::log {
 
+// What a log node that has stopped for a restart tells its next process, through memory. That
+// process can then verify that it has forgotten no batch. The default proves nothing.
+struct LogHandover {
+  uint64_t start_count = 0;
+  uint64_t synced_frame_number = 0;
+  uint64_t first_intact_start_count = 0;  // As in SealResponse.
+};
+
 struct LogNodeOptions {
   // Holds only log files. It is created if it is missing.
   std::string directory;
@@ -28,6 +36,7 @@ struct LogNodeOptions {
   Duration maintenance_interval = 2s;
   // Files are deleted once they have not been needed for this long.
   Duration idle_timeout = 30s;
+  LogHandover handover;
   // Called with the arrival time of each batch, so that other users of the device can yield.
   std::function<void(MonotonicTime)> report_append = [](MonotonicTime /*time*/) {};
 };

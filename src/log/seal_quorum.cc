@@ -19,6 +19,13 @@ bool intersects_write_quorums(size_t member_count, const SegmentRecord& segment)
   return member_count + omitted_count >= size_t(segment.members_size());
 }
 
+bool has_forgotten_nothing(const SealResponse& response, const SegmentMember& member) {
+  const uint64_t first_count = response.first_intact_start_count() != 0
+                                   ? response.first_intact_start_count()
+                                   : response.start_count();
+  return first_count <= member.start_count() && member.start_count() <= response.start_count();
+}
+
 bool has_reply_of_intact_member(const SegmentRecord& segment, const SealReplies& replies) {
   size_t reply_count = 0;
   size_t lost_count = 0;
@@ -56,7 +63,7 @@ bool can_prove_absence(const SegmentRecord& segment, const SealReplies& replies,
       ++(is_lost ? lost_count : unknown_count);
     } else if (response->lost_through_start_count() >= member.start_count()) {
       ++lost_count;
-    } else if (response->start_count() == member.start_count() ||
+    } else if (has_forgotten_nothing(*response, member) ||
                // A restarted node may have lost batches that its high-water mark did not cover.
                !is_rule_enforced("log.absence_needs_start_count")) {
       ++unrestarted_count;

@@ -36,4 +36,8 @@ Task<Result<ChangeList>> MetaStore::list_changes(std::string prefix, Revision kn
   co_return ChangeList{std::move(changes), key_count};
 }
 
+Task<Status> MetaStore::follow_changes(Revision /*revision*/, ChangeHandler /*handle_changes*/) {
+  co_return absl::UnimplementedError("this MetaStore has no stream of changes");
+}
+
 }  // namespace varve::meta

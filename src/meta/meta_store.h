@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -30,6 +31,9 @@ inline constexpr size_t max_transaction_size = 1536 * kibibyte;
 
 // No transaction creates this key, so comparing it with a non-zero revision always fails.
 inline constexpr const char* absent_key = "absent";
+
+// A put of this key yields a current revision.
+inline constexpr const char* read_barrier_key = "read_barrier";
 
 // Applies all mutations if every key has its expected revision, and otherwise none.
 struct Transaction {
@@ -79,6 +83,14 @@ struct ChangeList {
   size_t key_count = 0;  // Includes the unmodified keys, so it reveals deletions.
 };
 
+// A put or a deletion that etcd has applied.
+struct Change {
+  std::string key;
+  std::optional<std::string> value;  // Absent for a deletion.
+  Revision revision{};
+};
+using ChangeHandler = std::function<void(std::vector<Change>)>;
+
 class RevisionFloor;
 class WatchHub;
 
@@ -105,6 +117,13 @@ class MetaStore {
   virtual Task<Result<CommitResult>> commit(Transaction transaction) = 0;
   // Returns when a key with prefix may have changed after revision. It can return spuriously.
   virtual Task<> wait_for_change(std::string prefix, Revision revision) = 0;
+  // Passes the changes of all keys after revision to handle_changes, in order, and those of one
+  // revision together. Returns only with an error, which is kOutOfRange if revision is compacted.
+  // A member that has stopped responding need not cause one.
+  virtual Task<Status> follow_changes(Revision revision, ChangeHandler handle_changes);
+  // The same keys, with responses that do not wait for the metadata journal. A recovery may undo
+  // what they show, so they serve only for diagnosis, and for the start of a node.
+  virtual MetaStore& get_unjournaled_store() { return *this; }
   // True while the EtcdSession of this store, if it has one, gets no response from etcd.
   virtual bool lacks_etcd() const { return false; }
 

@@ -18,6 +18,7 @@ namespace {
 constexpr Duration membership_retry_delay = 100ms;
 // A device has recovered once it has passed its probes for this long.
 constexpr Duration device_recovery_period = 5s;
+constexpr Duration log_stop_timeout = 1s;
 constexpr std::string_view clock_phase = "waiting for the clocks";
 // This many loops fetch blocks as fast as one sends them to its clients.
 constexpr size_t max_sibling_count = 4;
@@ -60,6 +61,19 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
   }
   control_loop_.open_clients(environment_, options_.cluster_id, session_, nullptr);
   watch_hub_.emplace(control_loop_.get_runtime(), control_loop_.get_meta());
+  metadata_journal_.emplace(options_.record, options_.recovery_count,
+                            meta::MetadataJournal::Services{
+                                .runtime = control_loop_.get_runtime(),
+                                .meta = control_loop_.get_meta(),
+                                .session = session_,
+                                .floor = revision_floor_,
+                                .membership = control_loop_.get_membership(),
+                                .server = control_loop_.get_rpc_server(),
+                                .tls = environment_.tls,
+                                .cluster_id = options_.cluster_id,
+                                .create_record_store = environment_.create_recovery_record_store,
+                                .create_recovered_store = environment_.create_recovered_store},
+                            options_.list_journal_directories());
   control_loop_.get_tasks().spawn(start_node());
 }
 
@@ -88,6 +102,7 @@ Node::~Node() {
   control_loop_.destroy_object(clock_);
   control_loop_.destroy_object(rollback_check_);
   control_loop_.destroy_object(watch_hub_);
+  control_loop_.destroy_object(metadata_journal_);
 }
 
 Task<> Node::start_node() {
@@ -150,19 +165,19 @@ Task<Status> Node::start_control_loop() {
       control::node_report_method,
       [this](const admin::Empty& /*request*/) { return collect_report(); });
   VARVE_CO_RETURN_IF_ERROR(co_await listen_and_join_etcd());
-  if (environment_.check_devices) {
-    VARVE_CO_RETURN_IF_ERROR(co_await environment_.check_devices(control_loop_.get_meta()));
-  }
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await control::check_role_change(control_loop_.get_meta(), options_.record));
+  // The journal has no holders until nodes have registered.
+  meta::MetaStore& unjournaled_meta = control_loop_.get_meta().get_unjournaled_store();
+  if (environment_.check_devices)
+    VARVE_CO_RETURN_IF_ERROR(co_await environment_.check_devices(unjournaled_meta));
+  VARVE_CO_RETURN_IF_ERROR(co_await control::check_role_change(unjournaled_meta, options_.record));
   VARVE_CO_RETURN_IF_ERROR(co_await control::exclude_unsupported_releases(
-      control_loop_.get_meta(), control_loop_.get_rpc_client(), get_id(), options_.cluster_id));
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await control::register_node(control_loop_.get_meta(), options_.record));
+      unjournaled_meta, control_loop_.get_rpc_client(), get_id(), options_.cluster_id));
+  VARVE_CO_RETURN_IF_ERROR(co_await control::register_node(unjournaled_meta, options_.record));
   VARVE_CO_RETURN_IF_ERROR(co_await session_.register_process(control_loop_.get_meta()));
   control_loop_.get_tasks().spawn(
       fail_after(session_.wait_until_superseded(control_loop_.get_meta())));
   control_loop_.get_tasks().spawn(fail_after(rollback_check_->watch_for_rollback()));
+  control_loop_.get_tasks().spawn(metadata_journal_->record_join());
   if (!environment_.record_devices) co_return Status();
   co_return co_await environment_.record_devices(control_loop_.get_meta());
 }
@@ -181,14 +196,29 @@ Task<Status> Node::listen_and_join_etcd() {
                                     .server = server,
                                     .tls = environment_.tls,
                                     .cluster_id = options_.cluster_id,
+                                    .recovery_count = options_.recovery_count,
                                     .create_store = environment_.create_meta_store},
       std::move(directories));
   co_await rollback_check_->load_saved_progress();
+  co_await metadata_journal_->load_files();
   VARVE_CO_RETURN_IF_ERROR(co_await start_listener(
       server, options_.get_listening_address(options_.record.control_address())));
+  VARVE_CO_RETURN_IF_ERROR(co_await metadata_journal_->wait_until_etcd_is_recovered());
+  control_loop_.get_tasks().spawn(fail_after(watch_for_recovery()));
   if (environment_.join_etcd) VARVE_CO_RETURN_IF_ERROR(co_await environment_.join_etcd());
   co_await rollback_check_->wait_until_etcd_is_accepted();
   co_return Status();
+}
+
+Task<Status> Node::watch_for_recovery() {
+  const Status status = co_await metadata_journal_->watch_for_recovery();
+  if (!is_ready_ || !log_loop_) co_return status;
+  const auto stop_log = [this]() -> Task<Result<log::LogHandover>> {
+    co_return log_node_->stop_for_restart();
+  };
+  log_handover_ = (co_await run_with_timeout(log_stop_timeout, log_loop_->call(stop_log)))
+                      .value_or(log::LogHandover());
+  co_return status;
 }
 
 Task<> Node::fail_after(Task<Status> task) {
@@ -368,6 +398,8 @@ Task<Status> Node::find_recoverable_error() {
 std::string Node::describe_start_phase() const {
   if (const Status refusal = session_.get_refusal(); !refusal.ok())
     return fmt::format("not serving, because {}", refusal);
+  if (const Status fault = metadata_journal_->get_fault(); !fault.ok())
+    return fmt::format("{}, because {}", start_phase_, fault);
   return start_phase_ == clock_phase ? clock_->describe_wait() : std::string(start_phase_);
 }
 
@@ -383,6 +415,8 @@ Task<Result<admin::HelloResponse>> Node::handle_hello(bool probes_etcd) {
                             meta::EtcdSession::poll_interval + control::etcd_probe_timeout);
   }
   response.set_etcd_refusal(std::string(session_.get_refusal().message()));
+  const meta::NodeRecord* record = control_loop_.get_membership().find_node(get_id());
+  response.set_is_down(record != nullptr && record->state() != meta::NODE_STATE_UP);
   response.set_cluster_id(options_.cluster_id);
   response.set_cluster_version(get_value(control_loop_.get_membership().get_cluster_version()));
   response.set_cluster_time_ns(control::get_time_ns(
@@ -403,6 +437,8 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
     co_return report;
   }
   if (!refusal.ok()) report.add_wait_reasons(std::string(refusal.message()));
+  if (const Status fault = metadata_journal_->get_fault(); !fault.ok())
+    report.add_wait_reasons(std::string(fault.message()));
   report.set_is_ready(true);
   report.set_is_controller(control_plane_ && control_plane_->is_controller());
   // A stalled device can block a loop, and the report must still name that device.

@@ -8,6 +8,7 @@
 #include "gc/gc_service.h"
 #include "log/log_node.h"
 #include "meta/cluster/rollback_check.h"
+#include "meta/journal/metadata_journal.h"
 #include "nbd/nbd_server.h"
 #include "node/node_loop.h"
 #include "store/client/object_cache.h"
@@ -30,6 +31,10 @@ class Node {
   // asks for a restart, after an I/O error or a rollback of etcd. A superseded error forbids one.
   Task<Status> wait_for_failure();
   bool is_ready() const { return is_ready_; }
+  // True if the failure is a recovery of etcd, which asks for a restart even during the start.
+  bool is_etcd_rebuilt() const { return metadata_journal_->requires_restart(); }
+  // For the options of the next process, after such a failure.
+  const log::LogHandover& get_log_handover() const { return log_handover_; }
   // Fails if the loop of a role does not respond.
   Task<Result<admin::NodeReport>> collect_report();
 
@@ -38,6 +43,7 @@ class Node {
   Task<Status> start_roles();
   Task<Status> start_control_loop();
   Task<Status> listen_and_join_etcd();
+  Task<Status> watch_for_recovery();
   // Ends the node with the error of task.
   Task<> fail_after(Task<Status> task);
   Task<Status> start_log_role();
@@ -64,6 +70,7 @@ class Node {
   Future<Status> start_status_;
   std::string_view start_phase_;
   bool is_ready_ = false;
+  log::LogHandover log_handover_;
   std::atomic<MonotonicTime> last_append_time_ =
       MonotonicTime::min();  // From the log to the store.
 
@@ -75,6 +82,7 @@ class Node {
   NodeLoop control_loop_;
   std::optional<meta::WatchHub> watch_hub_;
   std::optional<meta::RollbackCheck> rollback_check_;
+  std::optional<meta::MetadataJournal> metadata_journal_;
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;
   std::deque<NodeLoop> upload_loops_;

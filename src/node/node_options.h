@@ -6,6 +6,7 @@
 #include "disk/service/disk_service.h"
 #include "health/device_monitor.h"
 #include "log/log_node_options.h"
+#include "meta/journal/recovery_coordinator.h"
 #include "meta/time/synchronized_clock.h"
 #include "nbd/nbd_options.h"
 #include "store/server/store_node_options.h"
@@ -19,6 +20,8 @@ struct NodeOptions {
   // The node listens on these addresses, and has each role whose address is not empty. The server
   // role needs server_address and nbd_address.
   meta::NodeRecord record;
+  // That of the stores of NodeEnvironment::create_meta_store: at least the one that is saved.
+  meta::RecoveryCount recovery_count{};
   uint64_t object_cache_bytes = gibibyte;
   // The first has the store's index.
   std::vector<health::Device> devices;
@@ -35,6 +38,15 @@ struct NodeOptions {
   nbd::NbdServerOptions nbd;
   control::ControlPlaneOptions control;
   bool listens_on_wildcard = false;
+
+  // The first is that of the log, if the node has one, and gets the metadata journal.
+  std::vector<std::string> list_journal_directories() const {
+    std::vector<std::string> directories;
+    for (const health::Device& device : devices)
+      directories.insert(device.has_log ? directories.begin() : directories.end(),
+                         device.directory);
+    return directories;
+  }
 
   // address is one of those of record.
   std::string get_listening_address(const std::string& address) const {
@@ -54,6 +66,9 @@ struct NodeEnvironment {
   std::vector<Runtime*> upload_runtimes;
   // Called for each role and server thread, on the loop that will own the result.
   MetaStoreFactory create_meta_store;
+  // Both are called on the control loop. See meta/journal/recovery_record.h.
+  MetaStoreFactory create_recovery_record_store;
+  meta::RecoveredStoreFactory create_recovered_store;
   const rpc::TlsContext* tls = nullptr;
   // For `cluster status`, and both optional: a client of each single etcd member, by endpoint, and
   // a function that fills in the pid, directories and resource usage of the process.

@@ -11,6 +11,7 @@
 #include "base/background_log.h"
 #include "meta/etcd/etcd_identity.h"
 #include "meta/etcd/etcd_store.h"
+#include "meta/journal/recovery_record.h"
 #include "node/allocator.h"
 #include "node/configured_options.h"
 #include "node/crash_report.h"
@@ -85,10 +86,17 @@ class NodeProcess {
   Status run_process() {
     VARVE_RETURN_IF_ERROR(acquire_process_lock());
     VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
-    VARVE_ASSIGN_OR_RETURN(create_meta_store_, connect_to_etcd(config_.etcd_endpoints));
+    meta::EtcdOptions record_options = make_etcd_options(config_.etcd_endpoints, {});
+    record_options.key_prefix = fmt::format("/varve/{}.recovery/", config_.cluster_id);
+    record_options.required_key.clear();
+    VARVE_ASSIGN_OR_RETURN(create_recovery_record_store_, connect_to_etcd(record_options));
     std::vector<std::string> device_faults = exclude_failed_devices();
     if (node_.data_directories.empty()) return absl::UnavailableError(device_faults.front());
     VARVE_RETURN_IF_ERROR(check_claimed_directories());
+    const std::vector<Path> directories = node_.list_device_directories();
+    const meta::Seal seal = runtime_->run(
+        meta::load_seal(runtime_->get_file_system(), {directories.begin(), directories.end()}));
+    VARVE_RETURN_IF_ERROR(set_recovery_count(seal.recovery_count));
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
@@ -97,6 +105,8 @@ class NodeProcess {
         NodeOptions options,
         make_node_options(config_, node_, choose_server_thread_count(config_, node_)));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_empty_store(options.store.local_store)));
+    options.recovery_count = recovery_count_;
+    options.log.handover = get_log_handover();
     options.store.has_excluded_device = !device_faults.empty();
     options.excluded_device_faults = std::move(device_faults);
     VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
@@ -118,7 +128,8 @@ class NodeProcess {
         if (!mark_status.ok()) spdlog::error("event=mark_failed error=\"{}\"", mark_status);
       }
     }
-    if (absl::IsAborted(status) && node.is_ready()) restart_process();
+    if (absl::IsAborted(status) && (node.is_ready() || node.is_etcd_rebuilt()))
+      restart_process(node.get_log_handover());
     flush_log();
     std::_Exit(EXIT_FAILURE);
   }
@@ -135,10 +146,10 @@ class NodeProcess {
 
   // This precedes the claims, which would write below the mount point of a missing device.
   Task<Status> check_unclaimed_directories() {
-    const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
     std::vector<Path> directories = node_.list_device_directories();
     std::erase_if(directories, is_data_directory_claimed);
-    if (!directories.empty()) VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
+    if (!directories.empty()) VARVE_CO_RETURN_IF_ERROR(co_await join_newest_etcd());
+    const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
     co_return co_await check_mount_points(*meta, node_.id, std::move(directories));
   }
 
@@ -160,8 +171,8 @@ class NodeProcess {
     FileSystem& file_system = runtime_->get_file_system();
     if (!node_.has_role("store")) co_return Status();
     if (!co_await store::has_empty_store_directory(file_system, options)) co_return Status();
+    VARVE_CO_RETURN_IF_ERROR(co_await join_newest_etcd());
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
-    VARVE_CO_RETURN_IF_ERROR(co_await join_etcd());
     VARVE_CO_RETURN_IF_ERROR(co_await check_directories(*meta));
     const std::string& directory = options.directories.front();
     // A refusal asks the operator to create a file in it.
@@ -241,9 +252,12 @@ class NodeProcess {
     return wait_for_earlier_file_operations(node_.get_log_directory());
   }
 
-  meta::EtcdOptions make_etcd_options(std::vector<std::string> endpoints) const {
+  meta::EtcdOptions make_etcd_options(std::vector<std::string> endpoints,
+                                      meta::RecoveryCount count) const {
+    const std::string suffix = count == meta::RecoveryCount{} ? "" : fmt::format(".{}", count);
     meta::EtcdOptions options{.endpoints = std::move(endpoints),
-                              .key_prefix = fmt::format("/varve/{}/", config_.cluster_id),
+                              .key_prefix = fmt::format("/varve/{}{}/", config_.cluster_id, suffix),
+                              .recovery_count = count,
                               .required_key = meta::get_identity_key(node_.id)};
     if (!config_.is_plaintext) options.tls = get_tls_files(config_.etcd_credentials_directory);
     return options;
@@ -258,8 +272,43 @@ class NodeProcess {
 
   // Until this has returned at some start of the node, every other etcd request fails.
   Task<Status> join_etcd() const {
-    return meta::join_etcd(make_etcd_options(config_.etcd_endpoints), node_.id, has_local_state(),
-                           [this] { return find_running_peer(); });
+    return meta::join_etcd(make_etcd_options(config_.etcd_endpoints, recovery_count_), node_.id,
+                           has_local_state(), [this] { return find_running_peer(); });
+  }
+
+  // Before the Node exists, which would restart instead, this follows each recovery of etcd.
+  Task<Status> join_newest_etcd() {
+    const std::unique_ptr<meta::MetaStore> store = create_recovery_record_store_();
+    std::optional<meta::RecoveryCount> count =
+        co_await meta::wait_for_recovery_count(*store, recovery_count_);
+    while (true) {
+      if (*count != recovery_count_) VARVE_CO_RETURN_IF_ERROR(set_recovery_count(*count));
+      count.reset();
+      std::optional<Status> status;
+      Condition has_result;
+      TaskGroup tasks;
+      tasks.spawn(store_result(join_etcd(), status, has_result));
+      tasks.spawn(store_result(
+          meta::wait_for_recovery_count(*store, get_next(recovery_count_), /*logs_wait=*/false),
+          count, has_result));
+      while (!status && !count) co_await has_result.wait();
+      if (!count) co_return *status;
+    }
+  }
+
+  // No store of an earlier call may exist.
+  Status set_recovery_count(meta::RecoveryCount count) {
+    recovery_count_ = count;
+    VARVE_ASSIGN_OR_RETURN(create_meta_store_,
+                           connect_to_etcd(make_etcd_options(config_.etcd_endpoints, count)));
+    return {};
+  }
+
+  Result<std::unique_ptr<meta::MetaStore>> create_recovered_store(meta::RecoveryCount count) {
+    meta::EtcdOptions options = make_etcd_options(config_.etcd_endpoints, count);
+    options.required_key.clear();
+    VARVE_ASSIGN_OR_RETURN(recovered_store_factories_.emplace_back(), connect_to_etcd(options));
+    return recovered_store_factories_.back()();
   }
 
   // A node with empty directories does not listen before it has joined etcd.
@@ -280,9 +329,9 @@ class NodeProcess {
     co_return std::nullopt;
   }
 
-  Result<MetaStoreFactory> connect_to_etcd(std::vector<std::string> endpoints) {
+  static Result<MetaStoreFactory> connect_to_etcd(const meta::EtcdOptions& options) {
     VARVE_ASSIGN_OR_RETURN(const std::shared_ptr<meta::EtcdClient> client,
-                           meta::EtcdClient::create(make_etcd_options(std::move(endpoints))));
+                           meta::EtcdClient::create(options));
     return MetaStoreFactory([client] { return std::make_unique<meta::EtcdStore>(*client); });
   }
 
@@ -300,6 +349,9 @@ class NodeProcess {
         .tls = tls_.get(),
         .describe_process = std::bind_front(describe_process, node_, credential_expiry)};
     environment.create_meta_store = create_meta_store_;
+    environment.create_recovery_record_store = create_recovery_record_store_;
+    environment.create_recovered_store =
+        std::bind_front(&NodeProcess::create_recovered_store, this);
     environment.join_etcd = std::bind_front(&NodeProcess::join_etcd, this);
     environment.check_devices = std::bind_front(&NodeProcess::check_and_record_mounts, this);
     environment.record_devices = [this](meta::MetaStore& meta) {
@@ -308,7 +360,7 @@ class NodeProcess {
     };
     for (const std::string& endpoint : config_.etcd_endpoints) {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
-                             connect_to_etcd({endpoint}));
+                             connect_to_etcd(make_etcd_options({endpoint}, recovery_count_)));
     }
     if (node_.has_role("store")) {
       VARVE_ASSIGN_OR_RETURN(environment.store_runtime, start_loop("varve-store"));
@@ -347,7 +399,10 @@ class NodeProcess {
   std::vector<HostFile> locks_;
   std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;
+  meta::RecoveryCount recovery_count_{};
   MetaStoreFactory create_meta_store_;
+  MetaStoreFactory create_recovery_record_store_;
+  std::vector<MetaStoreFactory> recovered_store_factories_;  // They own the clients of the stores.
   std::vector<std::unique_ptr<LoopThread>> threads_;
   TaskGroup tasks_;
 };

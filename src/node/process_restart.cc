@@ -6,6 +6,7 @@
 
 #include <cstring>
 #include <fstream>
+#include <sstream>
 
 #include "base/background_log.h"
 #include "node/host_files.h"
@@ -14,6 +15,7 @@ namespace varve::node {
 namespace {
 
 constexpr const char* restart_count_variable = "VARVE_RESTART_COUNT";
+constexpr const char* log_handover_variable = "VARVE_LOG_HANDOVER";
 
 uint32_t get_restart_count() {
   const char* const text = std::getenv(restart_count_variable);
@@ -23,7 +25,7 @@ uint32_t get_restart_count() {
 
 }  // namespace
 
-void restart_process() {
+void restart_process(const log::LogHandover& handover) {
   std::ifstream file("/proc/self/cmdline");
   std::string command_line(std::istreambuf_iterator<char>(file), {});
   std::vector<char*> arguments;
@@ -34,9 +36,13 @@ void restart_process() {
   arguments.push_back(nullptr);
   // Other threads may read the environment, so it is copied instead of changed.
   std::string count_entry = fmt::format("{}={}", restart_count_variable, get_restart_count() + 1);
-  std::vector<char*> environment{count_entry.data()};
+  std::string handover_entry =
+      fmt::format("{}={} {} {}", log_handover_variable, handover.start_count,
+                  handover.synced_frame_number, handover.first_intact_start_count);
+  std::vector<char*> environment{count_entry.data(), handover_entry.data()};
   for (char** entry = environ; *entry != nullptr; ++entry) {
-    if (!std::string_view(*entry).starts_with(restart_count_variable))
+    const std::string_view text = *entry;
+    if (!text.starts_with(restart_count_variable) && !text.starts_with(log_handover_variable))
       environment.push_back(*entry);
   }
   environment.push_back(nullptr);
@@ -44,6 +50,15 @@ void restart_process() {
   ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_CLOEXEC);
   ::execve("/proc/self/exe", arguments.data(), environment.data());
   spdlog::error("event=restart_failed error=\"{}\"", make_errno_error("execute", "/proc/self/exe"));
+}
+
+log::LogHandover get_log_handover() {
+  const char* const text = std::getenv(log_handover_variable);
+  std::istringstream stream(text == nullptr ? "" : text);
+  log::LogHandover handover;
+  stream >> handover.start_count >> handover.synced_frame_number >>
+      handover.first_intact_start_count;
+  return stream ? handover : log::LogHandover();
 }
 
 Duration get_min_restart_uptime() { return ((1 << std::min(get_restart_count(), 10U)) - 1) * 1min; }

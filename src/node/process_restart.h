@@ -1,11 +1,14 @@
 #pragma once
 
 #include "base/units.h"
+#include "log/log_node_options.h"
 
 namespace varve::node {
 
 // Replaces this process with a new run of its command line, as after a crash. Returns on failure.
-void restart_process();
+void restart_process(const log::LogHandover& handover = {});
+// What the previous run has passed to restart_process.
+log::LogHandover get_log_handover();
 
 // Zero at first. It grows with each restart, so that a device that keeps failing causes few.
 Duration get_min_restart_uptime();

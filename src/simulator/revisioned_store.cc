@@ -35,6 +35,19 @@ bool RevisionedStore::has_change_after(const std::string& prefix, meta::Revision
   return false;
 }
 
+std::vector<meta::Change> RevisionedStore::list_changes_after(meta::Revision revision) const {
+  std::vector<meta::Change> changes;
+  auto position = std::ranges::partition_point(
+      changed_keys_, [&](const auto& changed_key) { return changed_key.first <= revision; });
+  for (; position != changed_keys_.end(); ++position) {
+    const auto& [change_revision, key] = *position;
+    meta::KeyValue entry = get(key, change_revision);
+    changes.push_back({key, entry.exists() ? std::optional(std::move(entry.value)) : std::nullopt,
+                       change_revision});
+  }
+  return changes;
+}
+
 Status RevisionedStore::validate(const meta::Transaction& transaction) {
   const size_t operation_count =
       std::max(transaction.comparisons.size(), transaction.mutations.size());
@@ -66,6 +79,7 @@ meta::CommitResult RevisionedStore::apply(const meta::Transaction& transaction) 
     for (const auto& [key, value] : transaction.mutations) {
       if (!value && !get(key).exists()) continue;  // Deleting nothing makes no revision.
       versions_[key].push_back({new_revision, value});
+      changed_keys_.emplace_back(new_revision, key);
       revision_ = new_revision;
     }
   }

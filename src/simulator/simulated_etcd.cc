@@ -20,14 +20,18 @@ Status check_revision(meta::Revision revision, meta::EtcdProgress floor) {
 
 class SimulatedEtcd::Client final : public meta::MetaStore {
  public:
-  Client(SimulatedEtcd& etcd, const Host& host)
-      : etcd_(etcd), options_(etcd.options_), random_(etcd.simulator_.get_random()), host_(host) {}
+  Client(SimulatedEtcd& etcd, KeySpace& key_space, const Host& host)
+      : etcd_(etcd),
+        key_space_(key_space),
+        options_(etcd.options_),
+        random_(etcd.simulator_.get_random()),
+        host_(host) {}
 
   Task<Result<std::vector<meta::KeyValue>>> get_many(std::vector<std::string> keys) override {
     VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await begin_read());
     std::vector<meta::KeyValue> values;
     values.reserve(keys.size());
-    for (const std::string& key : keys) values.push_back(etcd_.store_.get(key, revision));
+    for (const std::string& key : keys) values.push_back(key_space_.store.get(key, revision));
     VARVE_CO_RETURN_IF_ERROR(co_await receive_response(revision));
     co_return values;
   }
@@ -36,11 +40,11 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
     VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision read_revision,
                               co_await begin_read(revision == meta::Revision{}));
     if (revision == meta::Revision{}) revision = read_revision;
-    if (revision < etcd_.compacted_revision_ || revision > etcd_.store_.get_revision()) {
+    if (revision < key_space_.compacted_revision || revision > key_space_.store.get_revision()) {
       co_return make_error(StatusCode::kOutOfRange, "revision={} is compacted or in the future",
                            revision);
     }
-    meta::ListResult result = etcd_.store_.list(prefix, revision);
+    meta::ListResult result = key_space_.store.list(prefix, revision);
     VARVE_CO_RETURN_IF_ERROR(co_await receive_response(read_revision));
     co_return result;
   }
@@ -50,6 +54,7 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
     if (!is_reachable(host_, etcd_.host_)) co_return co_await wait_for_timeout();
     const CommitFault fault = etcd_.choose_commit_fault(host_, transaction);
     const auto commit = std::make_shared<PendingCommit>();
+    commit->key_space = &key_space_;
     commit->transaction = std::move(transaction);
     commit->identity_key = get_identity_key();
     commit->floor = get_floor_progress();
@@ -77,14 +82,39 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
     constexpr Duration watch_timeout = 10s;
     if (!(co_await send_request()).ok()) co_return;
     ++etcd_.watch_count_;
-    const bool is_compacted = get_next(revision) < etcd_.compacted_revision_;
-    if (!is_compacted && !etcd_.store_.has_change_after(prefix, revision)) {
+    const bool is_compacted = get_next(revision) < key_space_.compacted_revision;
+    if (!is_compacted && !key_space_.store.has_change_after(prefix, revision)) {
       Watch watch;
+      watch.key_space = &key_space_;
       watch.prefix = std::move(prefix);
       etcd_.watches_.push_back(watch);
       co_await watch.has_changed.wait_for(watch_timeout);
     }
     (co_await receive_reply()).IgnoreError();
+  }
+
+  Task<Status> follow_changes(meta::Revision revision,
+                              meta::ChangeHandler handle_changes) override {
+    const uint64_t stall_count = etcd_.stall_counts_[&host_];
+    VARVE_CO_RETURN_IF_ERROR(co_await begin_read());
+    const uint64_t replacement_count = key_space_.replacement_count;
+    if (get_next(revision) < key_space_.compacted_revision)
+      co_return make_error(StatusCode::kOutOfRange, "revision={} is compacted", revision);
+    Watch watch;
+    watch.key_space = &key_space_;
+    etcd_.watches_.push_back(watch);
+    while (key_space_.replacement_count == replacement_count) {
+      std::vector<meta::Change> changes = key_space_.store.list_changes_after(revision);
+      if (changes.empty() || etcd_.stall_counts_[&host_] != stall_count ||
+          etcd_.hosts_with_blocked_streams_.contains(&host_)) {
+        co_await watch.has_changed.wait();
+        continue;
+      }
+      VARVE_CO_RETURN_IF_ERROR(co_await receive_reply());
+      revision = changes.back().revision;
+      handle_changes(std::move(changes));
+    }
+    co_return make_unavailable_error();
   }
 
  private:
@@ -121,21 +151,22 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
   Task<Result<meta::Revision>> begin_read(bool may_be_stale = true) {
     const meta::EtcdProgress floor = get_floor_progress();
     VARVE_CO_RETURN_IF_ERROR(co_await send_request());
-    VARVE_CO_RETURN_IF_ERROR(etcd_.check_identity(get_identity_key(), floor));
-    const meta::Revision revision = etcd_.store_.get_revision();
+    VARVE_CO_RETURN_IF_ERROR(check_identity(key_space_, get_identity_key(), floor));
+    const meta::Revision revision = key_space_.store.get_revision();
     VARVE_CO_RETURN_IF_ERROR(check_revision(revision, floor));
     co_return may_be_stale ? std::max(floor.revision, draw_read_revision()) : revision;
   }
 
   meta::Revision draw_read_revision() {
-    const meta::Revision revision = etcd_.store_.get_revision();
+    const meta::Revision revision = key_space_.store.get_revision();
     if (!random_.draw_bool(options_.stale_read_probability)) return revision;
     const auto lag =
         static_cast<int64_t>(random_.draw_between(1, options_.max_stale_revision_count));
-    return std::max(etcd_.compacted_revision_, get_next(revision, -lag));
+    return std::max(key_space_.compacted_revision, get_next(revision, -lag));
   }
 
   SimulatedEtcd& etcd_;
+  KeySpace& key_space_;
   const SimulatedEtcdOptions& options_;
   Random& random_;
   const Host& host_;
@@ -144,14 +175,25 @@ class SimulatedEtcd::Client final : public meta::MetaStore {
 SimulatedEtcd::SimulatedEtcd(Simulator& simulator)
     : simulator_(simulator), host_(simulator.add_host("etcd")) {}
 
-std::unique_ptr<meta::MetaStore> SimulatedEtcd::create_client(const Host& host) {
-  return std::make_unique<Client>(*this, host);
+std::unique_ptr<meta::MetaStore> SimulatedEtcd::create_client(const Host& host,
+                                                              meta::RecoveryCount count) {
+  return std::make_unique<Client>(*this, key_spaces_.try_emplace(count, count).first->second, host);
+}
+
+std::unique_ptr<meta::MetaStore> SimulatedEtcd::create_recovery_record_client(const Host& host) {
+  return std::make_unique<Client>(*this, recovery_records_, host);
 }
 
 meta::CommitResult SimulatedEtcd::apply(const meta::Transaction& transaction) {
-  meta::CommitResult result = store_.apply(transaction);
+  return apply_to_key_space(get_newest_key_space(), transaction);
+}
+
+meta::CommitResult SimulatedEtcd::apply_to_key_space(KeySpace& key_space,
+                                                     const meta::Transaction& transaction) {
+  meta::CommitResult result = key_space.store.apply(transaction);
   if (!result.is_applied) return result;
   for (Watch& watch : watches_) {
+    if (watch.key_space != &key_space) continue;
     for (const meta::Transaction::Mutation& mutation : transaction.mutations) {
       if (mutation.key.starts_with(watch.prefix)) watch.has_changed.notify_all();
     }
@@ -161,13 +203,45 @@ meta::CommitResult SimulatedEtcd::apply(const meta::Transaction& transaction) {
 
 void SimulatedEtcd::put(const std::string& key, std::string value) {
   meta::Transaction transaction;
-  transaction.put(key, store_.get(key).revision, std::move(value));
+  transaction.put(key, get_store().get(key).revision, std::move(value));
   apply(transaction);
 }
 
+void SimulatedEtcd::compact() {
+  get_newest_key_space().compacted_revision = get_store().get_revision();
+}
+
 void SimulatedEtcd::restore_snapshot(RevisionedStore snapshot) {
-  store_ = std::move(snapshot);
-  compacted_revision_ = std::min(compacted_revision_, store_.get_revision());
+  replace_data(get_newest_key_space(), std::move(snapshot));
+}
+
+void SimulatedEtcd::lose_data() {
+  for (auto& [count, key_space] : key_spaces_) {
+    replace_data(key_space, RevisionedStore(key_space.first_revision));
+    key_space.lacks_identities = true;
+  }
+  replace_data(recovery_records_, RevisionedStore());
+}
+
+void SimulatedEtcd::restore_lost_data(meta::RecoveryCount count, RevisionedStore snapshot) {
+  replace_data(key_spaces_.at(count), std::move(snapshot));
+}
+
+void SimulatedEtcd::block_change_streams(const Host& client, bool is_blocked) {
+  if (is_blocked) {
+    hosts_with_blocked_streams_.insert(&client);
+    return;
+  }
+  hosts_with_blocked_streams_.erase(&client);
+  for (Watch& watch : watches_) watch.has_changed.notify_all();
+}
+
+void SimulatedEtcd::replace_data(KeySpace& key_space, RevisionedStore snapshot) {
+  key_space.store = std::move(snapshot);
+  key_space.compacted_revision =
+      std::min(key_space.compacted_revision, key_space.store.get_revision());
+  key_space.lacks_identities = false;
+  ++key_space.replacement_count;
   for (Watch& watch : watches_) watch.has_changed.notify_all();
 }
 
@@ -189,16 +263,23 @@ CommitFault SimulatedEtcd::choose_commit_fault(const Host& client,
   return CommitFault::none;
 }
 
-Status SimulatedEtcd::check_identity(const std::string& identity_key,
-                                     meta::EtcdProgress floor) const {
-  if (store_.get(identity_key).revision >= floor.identity_revision) return {};
+Status SimulatedEtcd::check_identity(const KeySpace& key_space, const std::string& identity_key,
+                                     meta::EtcdProgress floor) {
+  if (identity_key.empty() ||
+      (!key_space.lacks_identities &&
+       key_space.store.get(identity_key).revision >= floor.identity_revision)) {
+    return {};
+  }
   return make_error(StatusCode::kUnavailable, "the simulated etcd lacks key={} at revision={}",
                     identity_key, floor.identity_revision);
 }
 
 void SimulatedEtcd::apply_pending_commit(PendingCommit& commit) {
-  const Status status = check_identity(commit.identity_key, commit.floor);
-  commit.result = status.ok() ? Result<meta::CommitResult>(apply(commit.transaction)) : status;
+  const Status status = check_identity(*commit.key_space, commit.identity_key, commit.floor);
+  commit.result =
+      status.ok()
+          ? Result<meta::CommitResult>(apply_to_key_space(*commit.key_space, commit.transaction))
+          : status;
   commit.is_applied.notify_all();
 }
 

@@ -3,6 +3,7 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import struct
 import subprocess
@@ -49,6 +50,11 @@ def wait_until_progress_is_saved(cluster):
 
     wait_until(lambda: all(map(has_saved_revision, cluster.nodes.values())),
                f"every node had saved revision={revision}")
+
+
+def delete_progress(node):
+    (node.directory / "etcd_progress").unlink()
+    shutil.rmtree(node.directory / "metadata_journal")
 
 
 def kill_nodes(cluster):
@@ -177,7 +183,7 @@ def test_node_without_progress_leaves_an_older_member_for_the_others(cluster):
     cluster.create_disk("web", MEBIBYTE)
     wait_until_progress_is_saved(cluster)
     cluster.nodes[5].kill()
-    (cluster.nodes[5].directory / "etcd_progress").unlink()
+    delete_progress(cluster.nodes[5])
     with run_restored_etcd(cluster, members[4:], snapshot_path):
         with pause_members(members[:4]):
             read_log = start_node(cluster, 5)
@@ -223,7 +229,7 @@ def test_older_snapshot_is_accepted_once_every_progress_file_is_deleted(cluster)
     wait_until_progress_is_saved(cluster)
     kill_nodes(cluster)
     for node in cluster.nodes.values():
-        (node.directory / "etcd_progress").unlink()
+        delete_progress(node)
     with run_restored_etcd(cluster, members, snapshot_path), run_nodes(cluster):
         path = cluster.scratch_directory / "web.raw"
         wait_until(lambda: cluster.run("disk", "export", "web", path, check=False).returncode == 0,

@@ -1,1 +1,1 @@
-varve_add_tests(meta varve_meta_etcd varve_meta_time varve_test_support)
+varve_add_tests(meta varve_meta_etcd varve_meta_journal varve_meta_time varve_test_support)

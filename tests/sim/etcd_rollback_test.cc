@@ -2,6 +2,7 @@
 #include <fmt/ranges.h>
 
 #include "meta/cluster/progress_file.h"
+#include "meta/journal/journal_file.h"
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
 #include "support/seed_range.h"
@@ -60,10 +61,12 @@ class RollbackCluster : public NodeCluster {
     for (size_t index = 0; index < get_node_count(); ++index)
       start_node_if_stopped(get_host(index));
   }
-  void remove_progress_file(size_t node_index) {
+  void remove_saved_progress(size_t node_index) {
     simulator::SimulatedDisk& disk = get_host(node_index).get_disk();
     simulator::SimulatedDisk::Snapshot files = disk.take_snapshot();
     EXPECT_EQ(files.files.erase(fmt::format("/data/{}", meta::progress_file_name)), 1);
+    for (const std::string& path : disk.list_files(meta::journal_directory_name))
+      files.files.erase(path);
     disk.roll_back(files);
   }
 
@@ -149,7 +152,7 @@ TEST(EtcdRollbackTest, OneNodeWithItsProgressKeepsAllOthersFromStarting) {
   expect_rule_is_necessary("meta.peers_share_progress", "a read lacks a write", [] {
     RollbackCluster cluster;
     cluster.cut_power_of_all_nodes();
-    for (size_t index = 1; index < 5; ++index) cluster.remove_progress_file(index);
+    for (size_t index = 1; index < 5; ++index) cluster.remove_saved_progress(index);
     cluster.restore_old_snapshot();
     cluster.start_stopped_nodes();
     return cluster.check_refusal_and_recovery();
@@ -161,7 +164,7 @@ TEST(EtcdRollbackTest, LateNodeWithItsProgressStopsNodesThatHaveAcceptedTheOlder
   cluster.cut_power_of_all_nodes();
   cluster.restore_old_snapshot();
   for (size_t index = 1; index < 5; ++index) {
-    cluster.remove_progress_file(index);
+    cluster.remove_saved_progress(index);
     cluster.start_node_if_stopped(cluster.get_host(index));
   }
   cluster.run_for(30s);

@@ -1,5 +1,6 @@
 #include "sim_harness/fault_injector.h"
 
+#include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
 namespace varve {
@@ -25,6 +26,8 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"step_clock", &FaultInjector::step_clock},
       {"stop_clock", &FaultInjector::stop_clock},
       {"stop_etcd", &FaultInjector::stop_etcd},
+      {"lose_etcd", &FaultInjector::lose_etcd},
+      {"stall_change_streams", &FaultInjector::stall_change_streams},
       {"drain_node", &FaultInjector::drain_node},
       {"replace_node", &FaultInjector::replace_node, true},
       {"wipe_disk", &FaultInjector::wipe_disk, true},
@@ -303,6 +306,29 @@ Task<> FaultInjector::stop_etcd(simulator::Host& /*host*/) {
   return block_links({{etcd, nullptr}, {nullptr, etcd}});
 }
 
+// The other faults continue, so they interrupt recoveries, and keep nodes out of them.
+Task<> FaultInjector::lose_etcd(simulator::Host& /*host*/) {
+  const auto version =
+      meta::parse_version_record(cluster_.get_etcd().get_store().get(meta::cluster_version_key));
+  // Until its removal, a replaced node and its replacement count as two missing nodes.
+  if (is_etcd_lost_ || active_replacement_count_ > 0 || !version.value().is_upgrade_complete())
+    co_return;
+  is_etcd_lost_ = true;
+  cluster_.get_etcd().lose_data();
+  while (is_etcd_lost_) {
+    co_await wait_for_fault_duration();
+    const Status status = (co_await cluster_.recover_etcd(cluster_.draw_host())).status();
+    spdlog::info("a recovery of etcd has ended: status={}", status);
+    // The response of a recovery may have been lost.
+    is_etcd_lost_ = !status.ok() && !absl::StartsWith(status.message(), "etcd needs no recovery");
+  }
+}
+
+Task<> FaultInjector::stall_change_streams(simulator::Host& host) {
+  cluster_.get_etcd().stall_change_streams(host);
+  co_return;
+}
+
 Task<> FaultInjector::drain_node(simulator::Host& host) {
   if (!is_registered(host)) co_return;
   admin::Change change;
@@ -314,7 +340,8 @@ Task<> FaultInjector::drain_node(simulator::Host& host) {
 }
 
 Task<> FaultInjector::replace_node(simulator::Host& host) {
-  if (!is_registered(host)) co_return;
+  if (is_etcd_lost_ || !is_registered(host)) co_return;
+  ++active_replacement_count_;
   admin::Change change;
   change.set_remove_node(cluster_.get_node_id(host));
   change.set_is_removal_forced(true);
@@ -322,6 +349,7 @@ Task<> FaultInjector::replace_node(simulator::Host& host) {
   co_await wipe_disk(host);
   cluster_.start_node_if_stopped(host);
   co_await apply_until_acknowledged(host, change);
+  --active_replacement_count_;
 }
 
 Task<> FaultInjector::wipe_disk(simulator::Host& host) {

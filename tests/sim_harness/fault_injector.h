@@ -58,6 +58,8 @@ class FaultInjector {
   Task<> step_clock(simulator::Host& host);
   Task<> stop_clock(simulator::Host& host);
   Task<> stop_etcd(simulator::Host& host);
+  Task<> lose_etcd(simulator::Host& host);
+  Task<> stall_change_streams(simulator::Host& host);
   Task<> drain_node(simulator::Host& host);
   Task<> replace_node(simulator::Host& host);
   Task<> wipe_disk(simulator::Host& host);
@@ -72,6 +74,8 @@ class FaultInjector {
   std::vector<FaultType> fault_types_;
   size_t fault_count_ = 0;
   bool has_unscrubbed_corruption_ = false;
+  bool is_etcd_lost_ = false;
+  size_t active_replacement_count_ = 0;
   std::set<std::string> faulty_hosts_;
   std::set<std::string> lost_hosts_;
   size_t active_loss_count_ = 0;

@@ -50,7 +50,8 @@ Task<> LogAuditor::audit_periodically() {
           if (disk.is_retired || disk.retention > retention_) co_return Status();
           co_return co_await run_with_timeout(3s, audit_log(state_, disk));
         });
-    if (status.ok()) max_uptime_ = safe_uptime;
+    // A lost etcd has no uptime, and its recovery must be able to write the former one.
+    if (status.ok()) max_uptime_ = std::max(max_uptime_, safe_uptime);
   }
 }
 

@@ -25,8 +25,17 @@ meta::NodeRecord make_node_record(uint32_t node_id, const simulator::Host& host)
 Task<> restart_after_failure(NodeCluster& cluster, simulator::Host& host, node::Node& node) {
   const Status status = co_await node.wait_for_failure();
   spdlog::warn("the node exits: error={}", status);
+  cluster.set_log_handover(host, node.get_log_handover());
   cluster.schedule_after(0s, [&host] { host.kill(); });
   cluster.schedule_after(1s, [&cluster, &host] { cluster.start_node_if_stopped(host); });
+}
+
+meta::RecoveryCount read_saved_recovery_count(simulator::SimulatedDisk& disk,
+                                              const node::NodeOptions& options) {
+  const std::string path = meta::get_seal_path(options.list_journal_directories().front());
+  if (disk.list_files(path).empty()) return {};
+  const simulator::FileContents& contents = disk.get_contents(path);
+  return meta::parse_seal(contents.read(0, contents.get_size())).recovery_count;
 }
 
 }  // namespace
@@ -105,12 +114,23 @@ void NodeCluster::start_node_if_stopped(simulator::Host& host) {
   options.record = make_node_record(get_node_id(host), host);
   if (const uint64_t limit = options.store.local_store.capacity_limit_bytes; limit != 0)
     options.record.set_capacity_bytes(limit);
+  options.log.handover = std::exchange(log_handovers_[&host], {});
+  options.recovery_count = read_saved_recovery_count(host.get_disk(), options);
   simulator::SimulatedRuntime& control_runtime = host.add_runtime();
   node::NodeEnvironment environment{
       .control_runtime = control_runtime,
       .store_runtime = &host.add_runtime(),
       .upload_runtimes = {&host.add_runtime()},
-      .create_meta_store = [this, &host] { return get_etcd().create_client(host); }};
+      .create_meta_store = [this, &host, count = options.recovery_count] {
+        return get_etcd().create_client(host, count);
+      }};
+  environment.create_recovery_record_store = [this, &host] {
+    return hosts_of_former_etcd_.contains(&host) ? get_etcd().create_client(host)
+                                                 : get_etcd().create_recovery_record_client(host);
+  };
+  environment.create_recovered_store = [this, &host](meta::RecoveryCount count) {
+    return get_etcd().create_client(host, count);
+  };
   for (size_t count = get_random().draw_one_of({1, 1, 2}); count > 0; --count) {
     environment.server_runtimes.push_back(&host.add_runtime());
   }
@@ -140,6 +160,22 @@ Task<Status> NodeCluster::apply_change(admin::Change change) {
   const Status status = (co_await admin_->apply_change(change)).status();
   spdlog::debug("change ends: {} status={}", change.ShortDebugString(), status);
   co_return status;
+}
+
+Task<Result<meta::RecoverResponse>> NodeCluster::recover_etcd(simulator::Host& host,
+                                                              bool is_confirmed) {
+  meta::RecoverRequest request;
+  request.set_is_confirmed(is_confirmed);
+  for (const auto* node_host : node_hosts_) {
+    const meta::NodeRecord record = make_node_record(get_node_id(*node_host), *node_host);
+    (*request.mutable_control_addresses())[record.id()] = record.control_address();
+  }
+  rpc::RpcClient rpc(get_driver(), nullptr, {.cluster_id = options_.cluster_id});
+  VARVE_CO_ASSIGN_OR_RETURN(auto response, co_await rpc.call_with_message<meta::RecoverResponse>(
+                                               request.control_addresses().at(get_node_id(host)),
+                                               meta::recover_method, request, 1min));
+  if (!response.refusal().empty()) co_return absl::FailedPreconditionError(response.refusal());
+  co_return response;
 }
 
 Task<Status> NodeCluster::scrub() {

@@ -31,11 +31,19 @@ class NodeCluster : public simulator::Simulator {
   // The host's next process joins as a new node.
   void assign_new_node_id(const simulator::Host& host) { node_ids_[&host] = ++last_node_id_; }
   void start_node_if_stopped(simulator::Host& host);
+  // The next process of host gets handover.
+  void set_log_handover(const simulator::Host& host, log::LogHandover handover) {
+    log_handovers_[&host] = handover;
+  }
   void restart_all_nodes();
   // Fails, with the reasons, unless the health is "ok".
   Task<Status> check_health();
   Task<Status> scrub();
   Task<Status> apply_change(admin::Change change);
+  // Like `varve cluster recover`, through host. A refusal is kFailedPrecondition.
+  Task<Result<meta::RecoverResponse>> recover_etcd(simulator::Host& host, bool is_confirmed = true);
+  // The next processes of host reach only an etcd that knows of no recovery.
+  void hide_recoveries(const simulator::Host& host) { hosts_of_former_etcd_.insert(&host); }
 
  private:
   void start_cluster(size_t node_count, bool starts_before_upgrade);
@@ -43,6 +51,8 @@ class NodeCluster : public simulator::Simulator {
   node::NodeOptions options_;
   std::vector<simulator::Host*> node_hosts_;
   std::map<const simulator::Host*, uint32_t> node_ids_;
+  std::set<const simulator::Host*> hosts_of_former_etcd_;
+  std::map<const simulator::Host*, log::LogHandover> log_handovers_;
   uint32_t last_node_id_ = 0;
   std::string gateway_address_;
   control::AdminClient* admin_;

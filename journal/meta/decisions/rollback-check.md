@@ -48,4 +48,4 @@ The [session](transaction-runner.md#the-session) saves more than that, one read 
   A change whose own node is lost needs up to 700 ms, since the others learn of it by their polls. `RecentSnapshotIsRefusedWithoutTheNodesThatMadeTheLostChanges` wipes two nodes a second after a write.
 - Nodes that have accepted an older etcd and changed it also refuse the newest data, which lacks those changes, until their files are deleted.
 - A copy that has lost nothing passes. If a second etcd runs from a current snapshot at one of the endpoints, nodes can commit to different ones.
-- The check only refuses. If etcd's newest data is gone, the disks are still lost.
+- The check only refuses. If etcd's newest data is gone, the [metadata journal](metadata-journal.md) rebuilds it. A holder also raises its floor to its journal, which closes the first gap at cluster version 3.

@@ -29,7 +29,7 @@ std::vector<std::string> EtcdMember::list_addresses() const {
   return {node::format_address(host, client_port), node::format_address(host, client_port + 1)};
 }
 
-Status write_etcd_config(const node::Path& directory, const std::string& cluster_id,
+Status write_etcd_config(const node::Path& directory, const std::string& token,
                          const EtcdMember& member, const std::vector<EtcdMember>& members,
                          bool is_joining) {
   std::vector<std::string> peers;
@@ -42,7 +42,7 @@ Status write_etcd_config(const node::Path& directory, const std::string& cluster
               {"listen-peer-urls", get_listening_member(member).get_peer_url()},
               {"initial-advertise-peer-urls", member.get_peer_url()},
               {"initial-cluster", fmt::format("{}", fmt::join(peers, ","))},
-              {"initial-cluster-token", cluster_id},
+              {"initial-cluster-token", token},
               {"initial-cluster-state", is_joining ? "existing" : "new"},
               {"enable-grpc-gateway", true},
               {"enable-v2", false},
@@ -69,6 +69,23 @@ Status write_etcd_config(const node::Path& directory, const std::string& cluster
   }
   // JSON is a subset of YAML.
   return node::write_private_file(directory / etcd_config_file_name, config.dump(2) + "\n");
+}
+
+std::string generate_etcd_token(const std::string& cluster_id) {
+  return fmt::format("{}-{}", cluster_id, node::generate_cluster_id());
+}
+
+Status replace_etcd_token(const node::Path& directory, const std::string& token) {
+  const node::Path path = directory / etcd_config_file_name;
+  VARVE_ASSIGN_OR_RETURN(const std::string text, node::read_text_file(path));
+  Json config = Json::parse(text, nullptr, /*allow_exceptions=*/false);
+  if (!config.is_object()) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "'{}' is not the JSON that `cluster init` has written", path.string());
+  }
+  config["initial-cluster-token"] = token;
+  config["initial-cluster-state"] = "new";
+  return node::write_private_file(path, config.dump(2) + "\n");
 }
 
 }  // namespace varve::cli

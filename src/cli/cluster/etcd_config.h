@@ -25,8 +25,15 @@ struct EtcdMember {
 
 // Writes the configuration of member into directory, with paths relative to it. members includes
 // member. is_joining is for a member with no data that was added to a running etcd cluster.
-Status write_etcd_config(const node::Path& directory, const std::string& cluster_id,
+// Members that start without data derive the id of their etcd cluster from token.
+Status write_etcd_config(const node::Path& directory, const std::string& token,
                          const EtcdMember& member, const std::vector<EtcdMember>& members,
                          bool is_joining);
+
+// Returns a token for an etcd that replaces a lost one. With the former token, members that return
+// with the former data would join the new ones, and overwrite them.
+std::string generate_etcd_token(const std::string& cluster_id);
+// Makes the configuration in directory start a new etcd cluster with token.
+Status replace_etcd_token(const node::Path& directory, const std::string& token);
 
 }  // namespace varve::cli

@@ -9,6 +9,7 @@
 #include "cli/cluster/local_etcd.h"
 #include "cli/local_gateway.h"
 #include "cli/output.h"
+#include "meta/journal/seal_file.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve::cli {
@@ -100,6 +101,13 @@ std::vector<std::string> list_node_addresses(const node::NodeConfig& node) {
   return addresses;
 }
 
+Task<Status> start_node(const node::ClusterConfig& config, const node::Path& config_path,
+                        const node::NodeConfig& node, LocalProcess& process) {
+  return process.start({get_executable_path(), "node", "run", "--cluster", config_path, "--id",
+                        fmt::to_string(node.id)},
+                       config.directory, list_node_addresses(node));
+}
+
 const admin::NodeStatus& find_node_status(const admin::ClusterStatus& status, NodeId id) {
   const auto node = std::ranges::find(status.nodes(), get_value(id), &admin::NodeStatus::id);
   return node == status.nodes().end() ? admin::NodeStatus::default_instance() : *node;
@@ -148,11 +156,8 @@ class ClusterStarter {
     VARVE_CO_RETURN_IF_ERROR(co_await etcd_.start_stopped_members());
     for (size_t index = 0; index < nodes_.size(); ++index) {
       if (nodes_[index].was_started() || nodes_[index].find_pid()) continue;
-      const node::NodeConfig& node = config_.nodes[index];
       VARVE_CO_RETURN_IF_ERROR(
-          co_await nodes_[index].start({get_executable_path(), "node", "run", "--cluster",
-                                        config_path_, "--id", fmt::to_string(node.id)},
-                                       config_.directory, list_node_addresses(node)));
+          co_await start_node(config_, config_path_, config_.nodes[index], nodes_[index]));
     }
     co_return Status();
   }
@@ -275,6 +280,31 @@ Status start_local_cluster(const node::Path& path, const LocalClusterSettings& s
     if (!is_json) print_line(fmt::format("\nexport VARVE_CLUSTER='{}'", config.directory.string()));
     co_return Status();
   });
+}
+
+Task<Status> reset_local_etcd(const node::ClusterConfig& config) {
+  VARVE_CO_ASSIGN_OR_RETURN(const node::HostFile lock, lock_cluster(config.directory));
+  LocalEtcd etcd(config);
+  VARVE_CO_RETURN_IF_ERROR(stop_processes(etcd.get_processes()));
+  VARVE_CO_RETURN_IF_ERROR(co_await etcd.start_empty_members());
+  Runtime& runtime = Runtime::get_current();
+  const MonotonicTime deadline = runtime.get_monotonic_time() + start_timeout;
+  const node::Path config_path = config.directory / node::config_file_name;
+  for (const node::NodeConfig& node : config.nodes) {
+    LocalProcess process(config, node::get_node_name(node.id));
+    // A node with empty directories would begin a new cluster in the empty etcd.
+    const bool has_data = std::ranges::any_of(node.list_device_directories(), [](const auto& path) {
+      return node::is_existing_path(meta::get_seal_path(path));
+    });
+    if (process.find_pid() || !has_data) continue;
+    VARVE_CO_RETURN_IF_ERROR(co_await start_node(config, config_path, node, process));
+    // The recovery reports a node that does not respond.
+    while (process.check_running().ok() && runtime.get_monotonic_time() < deadline &&
+           !(co_await runtime.connect(node.get_address(node::Service::control))).ok()) {
+      co_await sleep_for(20ms);
+    }
+  }
+  co_return Status();
 }
 
 Result<size_t> stop_local_cluster(const node::Path& path) {

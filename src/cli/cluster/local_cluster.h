@@ -23,6 +23,8 @@ struct LocalClusterSettings {
 // the status once the cluster serves.
 Status start_local_cluster(const node::Path& path, const LocalClusterSettings& settings,
                            bool is_json);
+// Replaces etcd with an empty one, and starts the stopped nodes that have data, for a recovery.
+Task<Status> reset_local_etcd(const node::ClusterConfig& config);
 // Returns the number of processes that were running.
 Result<size_t> stop_local_cluster(const node::Path& path);
 

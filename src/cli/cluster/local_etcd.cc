@@ -40,7 +40,9 @@ std::vector<EtcdMember> list_local_etcd_members(uint32_t base_port) {
 }
 
 LocalEtcd::LocalEtcd(const node::ClusterConfig& config)
-    : config_(config), members_(list_local_etcd_members(config.local_base_port)) {
+    : config_(config),
+      token_(config.cluster_id),
+      members_(list_local_etcd_members(config.local_base_port)) {
   for (const EtcdMember& member : members_) processes_.emplace_back(config, member.name);
 }
 
@@ -75,10 +77,31 @@ Task<Status> LocalEtcd::start_stopped_members() {
   if (empty_indexes.size() > member_count - quorum_size) {
     co_return make_error(StatusCode::kDataLoss,
                          "{} of the {} etcd members in '{}' have lost their data, and at most 2 "
-                         "may; restore their directories",
+                         "may; restore their directories, or run `varve cluster reset-etcd` and "
+                         "`varve cluster recover`",
                          empty_indexes.size(), member_count, config_.directory.string());
   }
-  for (const size_t index : stopped_indexes) {
+  VARVE_CO_RETURN_IF_ERROR(co_await start_initial_members(std::move(stopped_indexes)));
+  if (empty_indexes.empty()) co_return Status();
+  co_return co_await replace_members(std::move(empty_indexes));
+}
+
+Task<Status> LocalEtcd::start_empty_members() {
+  token_ = generate_etcd_token(config_.cluster_id);
+  const std::string former_name =
+      fmt::format("{}.former-{}", etcd_data_directory_name, node::generate_cluster_id());
+  std::vector<size_t> indexes;
+  for (size_t index = 0; index < member_count; ++index) {
+    indexes.push_back(index);
+    const node::Path path = get_directory(index) / etcd_data_directory_name;
+    if (!node::is_existing_path(path)) continue;
+    VARVE_CO_RETURN_IF_ERROR(node::rename_durably(path, get_directory(index) / former_name));
+  }
+  co_return co_await start_initial_members(std::move(indexes));
+}
+
+Task<Status> LocalEtcd::start_initial_members(std::vector<size_t> member_indexes) {
+  for (const size_t index : member_indexes) {
     VARVE_CO_RETURN_IF_ERROR(co_await start_member(index, members_, /*is_joining=*/false));
     // A new member first queries its peers, and waits a second for each that is doing the same.
     while (!has_data(index)) {
@@ -86,16 +109,14 @@ Task<Status> LocalEtcd::start_stopped_members() {
       co_await sleep_for(5ms);
     }
   }
-  if (empty_indexes.empty()) co_return Status();
-  co_return co_await replace_members(std::move(empty_indexes));
+  co_return Status();
 }
 
 Task<Status> LocalEtcd::start_member(size_t member_index, std::vector<EtcdMember> members,
                                      bool is_joining) {
   const EtcdMember& member = members_[member_index];
   const node::Path directory = get_directory(member_index);
-  VARVE_CO_RETURN_IF_ERROR(
-      write_etcd_config(directory, config_.cluster_id, member, members, is_joining));
+  VARVE_CO_RETURN_IF_ERROR(write_etcd_config(directory, token_, member, members, is_joining));
   // With a thread per processor, each member spends most of its CPU time waking idle threads.
   co_return co_await processes_[member_index].start(
       {"env", "GOMAXPROCS=1", "GOGC=400", "etcd", "--config-file",

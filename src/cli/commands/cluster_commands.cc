@@ -246,6 +246,7 @@ void add_cluster_commands(CommandLine& command_line) {
   down.arguments.add_option(down.app);
   add_init_command(command_line, group);
   add_renew_command(command_line, group);
+  add_etcd_recovery_commands(command_line, group);
   command_line.add_command(
       group, {"status", "Probe every node and report the health", "varve cluster status --json"},
       run_status);

@@ -24,6 +24,15 @@ bool has_put(const Transaction& transaction) {
   });
 }
 
+// A cluster with too few running nodes for the journal must still start and remove nodes.
+// A recovery may undo these changes, but keeps them with every later change that is journaled.
+bool is_exempt_from_journal(std::string_view key) {
+  constexpr std::string_view prefixes[] = {"nodes/", "identity/", incarnation_key_prefix,
+                                           "revoked_credentials/", "audit/"};
+  return key == absent_key || key == "controller" || key == "last_node_departure" ||
+         std::ranges::any_of(prefixes, [&](auto prefix) { return key.starts_with(prefix); });
+}
+
 }  // namespace
 
 class EtcdSession::SessionStore final : public MetaStore {
@@ -52,6 +61,10 @@ class EtcdSession::SessionStore final : public MetaStore {
   }
   Task<> wait_for_change(std::string prefix, Revision revision) override {
     return store_->wait_for_change(std::move(prefix), revision);
+  }
+  Task<Status> follow_changes(Revision revision, ChangeHandler handle_changes) override {
+    VARVE_CO_RETURN_IF_ERROR(session_.get_refusal());
+    co_return co_await store_->follow_changes(revision, std::move(handle_changes));
   }
   bool lacks_etcd() const override { return session_.lacks_etcd(); }
 
@@ -101,6 +114,82 @@ class EtcdSession::SessionStore final : public MetaStore {
   const std::unique_ptr<MetaStore> store_;
 };
 
+class EtcdSession::JournaledStore final : public MetaStore {
+ public:
+  JournaledStore(EtcdSession& session, std::unique_ptr<MetaStore> store)
+      : session_(session), store_(session, std::move(store)) {}
+
+  Task<Result<std::vector<KeyValue>>> get_many(std::vector<std::string> keys) override {
+    return journal_values(store_.get_many(std::move(keys)));
+  }
+  Task<Result<std::vector<KeyValue>>> get_current(std::vector<std::string> keys) override {
+    return journal_values(store_.get_current(std::move(keys)));
+  }
+  Task<Result<ListResult>> list(std::string prefix, Revision revision) override {
+    VARVE_CO_ASSIGN_OR_RETURN(ListResult result, co_await store_.list(prefix, revision));
+    if (!is_exempt_from_journal(prefix))
+      VARVE_CO_RETURN_IF_ERROR(co_await journal_read(result.revision));
+    co_return result;
+  }
+  Task<Result<ListResult>> list_page(std::string prefix, std::string after_key, size_t max_count,
+                                     Revision revision) override {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        ListResult result,
+        co_await store_.list_page(prefix, std::move(after_key), max_count, revision));
+    if (!is_exempt_from_journal(prefix))
+      VARVE_CO_RETURN_IF_ERROR(co_await journal_read(result.revision));
+    co_return result;
+  }
+  Task<Result<ChangeList>> list_changes(std::string prefix, Revision known_revision) override {
+    VARVE_CO_ASSIGN_OR_RETURN(ChangeList result,
+                              co_await store_.list_changes(prefix, known_revision));
+    if (!is_exempt_from_journal(prefix))
+      VARVE_CO_RETURN_IF_ERROR(co_await journal_read(result.changes.revision));
+    co_return result;
+  }
+  Task<Result<CommitResult>> commit(Transaction transaction) override {
+    const bool is_exempt = std::ranges::all_of(transaction.comparisons, is_exempt_from_journal,
+                                               &Transaction::Comparison::key) &&
+                           std::ranges::all_of(transaction.mutations, is_exempt_from_journal,
+                                               &Transaction::Mutation::key);
+    VARVE_CO_ASSIGN_OR_RETURN(CommitResult result, co_await store_.commit(std::move(transaction)));
+    if (!is_exempt && session_.journal_ != nullptr &&
+        is_rule_enforced("meta.commit_waits_for_journal")) {
+      VARVE_CO_RETURN_IF_ERROR(co_await session_.journal_->wait_until_journaled(result.revision));
+    }
+    co_return result;
+  }
+  Task<> wait_for_change(std::string prefix, Revision revision) override {
+    return store_.wait_for_change(std::move(prefix), revision);
+  }
+  MetaStore& get_unjournaled_store() override { return store_; }
+  bool lacks_etcd() const override { return session_.lacks_etcd(); }
+
+ private:
+  Task<Status> journal_read(Revision revision) {
+    if (session_.journal_ == nullptr || !is_rule_enforced("meta.read_waits_for_journal"))
+      co_return Status();
+    co_return co_await session_.journal_->wait_until_journaled(revision);
+  }
+
+  Task<Result<std::vector<KeyValue>>> journal_values(Task<Result<std::vector<KeyValue>>> request) {
+    VARVE_CO_ASSIGN_OR_RETURN(std::vector<KeyValue> values, co_await request);
+    // No key records the revision of a deletion, but the response has raised the floor to its own.
+    const Revision newest_revision =
+        session_.floor_ == nullptr ? Revision{} : session_.floor_->get_progress().revision;
+    Revision revision{};
+    for (const KeyValue& value : values) {
+      if (!is_exempt_from_journal(value.key))
+        revision = std::max(revision, value.exists() ? value.revision : newest_revision);
+    }
+    VARVE_CO_RETURN_IF_ERROR(co_await journal_read(revision));
+    co_return values;
+  }
+
+  EtcdSession& session_;
+  SessionStore store_;
+};
+
 Status make_superseded_error(std::string_view message) {
   Status status = absl::AlreadyExistsError(absl::string_view(message.data(), message.size()));
   status.SetPayload(superseded_payload_type, {});
@@ -117,7 +206,7 @@ EtcdSession::EtcdSession(NodeId node_id, RevisionFloor* floor)
       floor_(floor) {}
 
 std::unique_ptr<MetaStore> EtcdSession::adopt_store(std::unique_ptr<MetaStore> store) {
-  return std::make_unique<SessionStore>(*this, std::move(store));
+  return std::make_unique<JournaledStore>(*this, std::move(store));
 }
 
 Task<Status> EtcdSession::register_process(MetaStore& meta) {

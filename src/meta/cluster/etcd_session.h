@@ -16,6 +16,14 @@ inline constexpr std::string_view incarnation_key_prefix = "incarnations/";
 Status make_superseded_error(std::string_view message);
 bool is_superseded_error(const Status& status);
 
+// Makes a process wait for the metadata journal. Thread: any event loop.
+class JournalGate {
+ public:
+  virtual ~JournalGate() = default;
+  // Returns once a recovery would keep revision, or with kUnavailable after a few seconds.
+  virtual Task<Status> wait_until_journaled(Revision revision) = 0;
+};
+
 // One process's use of etcd, shared by the MetaStores of all its event loops. It knows whether etcd
 // responds, from their requests and one poll. It also holds the process's incarnation: the revision
 // at which it wrote "incarnations/<id>". A later process with that id supersedes it, and etcd then
@@ -32,6 +40,9 @@ class EtcdSession {
   // compares the incarnation, and fails with kUnavailable if that has changed. This object outlives
   // the result.
   std::unique_ptr<MetaStore> adopt_store(std::unique_ptr<MetaStore> store);
+  // From now on the stores return a response only once journal has its revision, unless all its
+  // keys concern only nodes or the audit log. So no code can act on what a recovery would undo.
+  void set_journal(JournalGate* journal) { journal_ = journal; }
 
   // Supersedes every earlier process. Waits through an etcd outage.
   Task<Status> register_process(MetaStore& meta);
@@ -51,10 +62,12 @@ class EtcdSession {
 
  private:
   class SessionStore;
+  class JournaledStore;
 
   const NodeId node_id_;
   const std::string incarnation_key_;
   RevisionFloor* const floor_;
+  JournalGate* journal_ = nullptr;
   std::atomic<Revision> incarnation_{};
   rpc::IncarnationTable table_;
   std::atomic<bool> lacks_etcd_ = false;

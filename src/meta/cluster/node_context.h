@@ -20,6 +20,10 @@ struct NodeContext {
   health::PeerHealth& health;  // Shared by all event loops of the node.
 
   ClusterTime get_cluster_time() const { return clock.get_time(runtime.get_monotonic_time()); }
+  // For diagnosis, which must also work with too few nodes for the metadata journal.
+  NodeContext get_unjournaled_context() const {
+    return {node_id, runtime, meta.get_unjournaled_store(), rpc, membership, clock, health};
+  }
 };
 
 }  // namespace varve::meta

@@ -25,7 +25,7 @@ Status make_refusal(std::string_view evidence) {
   return make_error(StatusCode::kUnavailable,
                     "etcd has lost changes, as after the restore of a snapshot: {}. Varve does not "
                     "use it, since disks would lose writes. Start etcd's members with their newest "
-                    "data, or see 'An older etcd' in docs/operations.md",
+                    "data, or rebuild it with `varve cluster recover`",
                     evidence);
 }
 
@@ -70,9 +70,11 @@ RollbackCheck::RollbackCheck(NodeId node_id, Services services,
 // Only the first directory is written, but another may have been the first at an earlier start.
 Task<> RollbackCheck::load_saved_progress() {
   if (!is_rule_enforced("meta.progress_outlives_process")) co_return;
-  for (const std::string& directory : directories_)
-    services_.floor.raise_to(
-        co_await load_progress(services_.runtime.get_file_system(), directory));
+  for (const std::string& directory : directories_) {
+    const EtcdProgress progress =
+        co_await load_progress(services_.runtime.get_file_system(), directory);
+    if (!precedes_recovery(progress.revision)) services_.floor.raise_to(progress);
+  }
 }
 
 Task<> RollbackCheck::wait_until_etcd_is_accepted() {
@@ -177,9 +179,14 @@ Task<Result<ProgressReport>> RollbackCheck::handle_exchange(ProgressReport repor
   co_return create_report();
 }
 
+bool RollbackCheck::precedes_recovery(Revision revision) const {
+  return get_recovery_count(revision) < services_.recovery_count;
+}
+
 // A report replaces a higher one, since an operator may have deleted the peer's file.
 void RollbackCheck::add_report(const ProgressReport& report) {
   if (!is_rule_enforced("meta.peers_share_progress")) return;
+  if (precedes_recovery(Revision{report.revision()})) return;
   unverified_progress_[NodeId{report.node_id()}] = {Revision{report.revision()},
                                                     Revision{report.identity_revision()}};
 }

@@ -4,6 +4,7 @@
 
 #include "meta/cluster/etcd_session.h"
 #include "meta/cluster/progress_report.pb.h"
+#include "meta/recovery_count.h"
 #include "rpc/rpc_server.h"
 
 namespace varve::meta {
@@ -26,6 +27,7 @@ class RollbackCheck {
     rpc::RpcServer& server;
     const rpc::TlsContext* tls = nullptr;
     std::string cluster_id;
+    RecoveryCount recovery_count{};
     // Creates a MetaStore that does not belong to session.
     std::function<std::unique_ptr<MetaStore>()> create_store;
   };
@@ -57,6 +59,8 @@ class RollbackCheck {
   // Fails if etcd does not list the peers. Peers that do not respond are skipped.
   Task<Status> exchange_progress();
   Task<Result<ProgressReport>> handle_exchange(ProgressReport report);
+  // A recovery may have undone changes that were not journaled, such as the start of a node.
+  bool precedes_recovery(Revision revision) const;
   void add_report(const ProgressReport& report);
   ProgressReport create_report() const;
 

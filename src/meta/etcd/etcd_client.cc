@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/metrics.h"
+#include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::meta {
@@ -12,6 +13,9 @@ namespace {
 
 // A larger response is parsed on a worker thread.
 constexpr size_t max_inline_parse_size = 16 * kibibyte;
+
+// Without this header, a member that is cut off from the leader keeps a watch open without events.
+constexpr const char* watch_header = "Grpc-Metadata-hasleader: true";
 
 constexpr int hedge_latency_multiple = 4;
 constexpr Duration early_hedge_interval = 3s;
@@ -70,6 +74,15 @@ EtcdClient::EtcdClient(EtcdOptions options)
   preferred_index_ = std::random_device()() % member_urls_.size();
 }
 
+Revision EtcdClient::convert_to_etcd_revision(Revision revision) const {
+  if (revision == Revision{}) return revision;
+  return std::max(get_next(revision, -get_revision_offset(options_.recovery_count)), Revision{1});
+}
+
+void EtcdClient::add_revision_offset(Revision& revision) const {
+  revision = get_next(revision, get_revision_offset(options_.recovery_count));
+}
+
 Duration EtcdClient::get_hedge_delay() const {
   return std::max(options_.hedge_delay, std::min(hedge_latency_multiple * mean_latency_.load(),
                                                  options_.request_timeout / 2));
@@ -118,6 +131,10 @@ Task<Result<EtcdResponse>> EtcdClient::decode_http_response(size_t member_index,
     co_return make_error(result.status().code(), "etcd member={}: {}", member_urls_[member_index],
                          result.status());
   }
+  add_revision_offset(result->revision);
+  for (std::vector<KeyValue>& range : result->ranges) {
+    for (KeyValue& entry : range) add_revision_offset(entry.revision);
+  }
   co_return result;
 }
 
@@ -149,8 +166,9 @@ Task<Result<EtcdResponse>> EtcdClient::post_read(size_t member_index, std::strin
   count_request("read");
   const bool has_comparison = !options_.required_key.empty();
   if (has_comparison) {
-    body = add_required_key(options_.key_prefix, body,
-                            {options_.required_key, floor.identity_revision});
+    body = add_required_key(
+        options_.key_prefix, body,
+        {options_.required_key, convert_to_etcd_revision(floor.identity_revision)});
   }
   HttpResponse response = co_await post_transaction(member_index, std::move(body), true);
   VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse result,
@@ -230,9 +248,13 @@ Task<Result<EtcdResponse>> EtcdClient::send_commit(const Transaction& transactio
 Task<> EtcdClient::commit_on_member(const Transaction& transaction, Outcome& outcome) {
   const bool has_comparison = !options_.required_key.empty() &&
                               transaction.comparisons.size() < max_transaction_operation_count;
-  const std::string body = encode_commit_request(
-      options_.key_prefix, transaction,
-      {has_comparison ? options_.required_key : "", outcome.floor.identity_revision});
+  Transaction etcd_transaction = transaction;
+  for (Transaction::Comparison& comparison : etcd_transaction.comparisons)
+    comparison.expected_revision = convert_to_etcd_revision(comparison.expected_revision);
+  const std::string body =
+      encode_commit_request(options_.key_prefix, etcd_transaction,
+                            {has_comparison ? options_.required_key : "",
+                             convert_to_etcd_revision(outcome.floor.identity_revision)});
   HttpResponse response;
   // Without a connection nothing has been sent, so the next member may get the transaction.
   for (size_t attempt_count = 0; attempt_count < member_urls_.size() && !response.was_request_sent;
@@ -309,6 +331,38 @@ Task<> EtcdClient::wait_for_watch(std::string body) {
   if (outcome.result && !outcome.result->ok()) co_await sleep_for(options_.hedge_delay);
 }
 
+Task<Status> EtcdClient::follow_changes(Revision revision, EtcdProgress floor,
+                                        ChangeHandler handle_changes) {
+  VARVE_CO_RETURN_IF_ERROR(co_await probe_members(floor));
+  // A watch has no comparison, and a failed commit may have moved the preference since the probe.
+  const size_t member_index = preferred_index_;
+  const std::string probe = convert_to_logged_read(encode_get_request(options_.key_prefix, {""}));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await run_with_timeout(options_.request_timeout, post_read(member_index, probe, floor)));
+  count_request("watch");
+  Status error;
+  Condition has_ended;
+  HttpRequest request{
+      .url = member_urls_[member_index] + "/v3/watch",
+      .body = encode_watch_request(options_.key_prefix, "", convert_to_etcd_revision(revision)),
+      .header = watch_header,
+      .is_idempotent = false};
+  request.handle_lines = [&](std::string_view lines) {
+    Result<std::vector<Change>> changes = decode_watch_lines(options_.key_prefix, lines);
+    error.Update(changes.status());
+    if (!error.ok()) return has_ended.notify_all();
+    for (Change& change : *changes) add_revision_offset(change.revision);
+    if (!changes->empty()) handle_changes(*std::move(changes));
+  };
+  std::optional<HttpResponse> response;
+  TaskGroup watch;
+  watch.spawn(store_result(http_.post_request(std::move(request)), response, has_ended));
+  while (error.ok() && !response) co_await has_ended.wait();
+  VARVE_CO_RETURN_IF_ERROR(error);
+  co_return make_error(StatusCode::kUnavailable, "the watch on etcd member={} has ended: {}",
+                       member_urls_[member_index], response->status);
+}
+
 Task<Result<std::vector<std::string>>> EtcdClient::list_member_urls() {
   count_request("read");
   const HttpResponse response = co_await http_.post_request(
@@ -331,12 +385,10 @@ Task<> EtcdClient::probe_member_if_due(size_t member_index) {
 
 Task<> EtcdClient::watch_on_member(size_t member_index, std::string body, Outcome& outcome) {
   count_request("watch");
-  // Without this header, a member that is cut off from the leader keeps the watch open without
-  // events.
   const HttpResponse response =
       co_await http_.post_request({.url = member_urls_[member_index] + "/v3/watch",
                                    .body = std::move(body),
-                                   .header = "Grpc-Metadata-hasleader: true",
+                                   .header = watch_header,
                                    .is_response_complete = has_watch_ended});
   if (has_watch_fired(response.body)) {
     outcome.set_result(EtcdResponse());

@@ -4,6 +4,7 @@
 
 #include "meta/etcd/etcd_messages.h"
 #include "meta/etcd/http_client.h"
+#include "meta/recovery_count.h"
 #include "meta/revision_floor.h"
 
 namespace varve::meta {
@@ -12,6 +13,8 @@ struct EtcdOptions {
   // HOST:PORT of each member, optionally after http:// or https://. tls decides the scheme.
   std::vector<std::string> endpoints;
   std::string key_prefix = "/varve/";
+  // Selects the offset of all revisions, except for those in the bodies of requests.
+  RecoveryCount recovery_count{};
   // If not empty, a member that lacks this key counts as unresponsive. See etcd_identity.h.
   std::string required_key;
   std::optional<rpc::TlsFiles> tls;
@@ -32,6 +35,8 @@ class EtcdClient {
   static Result<std::unique_ptr<EtcdClient>> create(EtcdOptions options);
 
   const EtcdOptions& get_options() const { return options_; }
+  // Removes the offset. A revision of a lower recovery count becomes 1, which no key has.
+  Revision convert_to_etcd_revision(Revision revision) const;
 
   // Hedges and retries a read-only transaction until deadline. A member that is below floor, whose
   // identity_revision is that of the required_key, counts as unresponsive.
@@ -43,6 +48,8 @@ class EtcdClient {
                                          EtcdProgress floor = {});
   // Returns when the watch has fired or failed, or when its member has not responded to a probe.
   Task<> wait_for_watch(std::string body);
+  // Like MetaStore::follow_changes, on a member that is not below floor.
+  Task<Status> follow_changes(Revision revision, EtcdProgress floor, ChangeHandler handle_changes);
   // Returns the client URLs of all members of the first endpoint's etcd. It has no timeout.
   Task<Result<std::vector<std::string>>> list_member_urls();
   // With the scheme, in the order of the endpoints.
@@ -57,6 +64,7 @@ class EtcdClient {
 
   explicit EtcdClient(EtcdOptions options);
 
+  void add_revision_offset(Revision& revision) const;
   Duration get_hedge_delay() const;
   bool take_early_hedge();
   void prefer_next_member(size_t failed_index);

@@ -3,6 +3,7 @@
 #include <absl/strings/escaping.h>
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 
 #include <nlohmann/json.hpp>
 
@@ -194,6 +195,33 @@ Result<std::vector<std::string>> decode_member_urls(const std::string& body) {
     return make_error(StatusCode::kUnavailable, "malformed member list '{:.100}': {}", body,
                       error.what());
   }
+}
+
+Result<std::vector<Change>> decode_watch_lines(const std::string& key_prefix,
+                                               std::string_view lines) {
+  std::vector<Change> changes;
+  try {
+    for (const absl::string_view line :
+         absl::StrSplit(absl::string_view(lines.data(), lines.size()), '\n', absl::SkipEmpty())) {
+      const Json document = Json::parse(line.begin(), line.end());
+      const Json& result = document.at("result");
+      if (result.contains("compact_revision"))
+        return absl::OutOfRangeError("etcd has compacted the revision of the watch");
+      if (result.value("canceled", false)) throw std::invalid_argument("canceled");
+      if (!result.contains("events")) continue;
+      for (const Json& event : result.at("events")) {
+        const Json& entry = event.at("kv");
+        changes.push_back({.key = decode_bytes(entry, "key").substr(key_prefix.size()),
+                           .revision = Revision{decode_integer(entry, "mod_revision")}});
+        if (event.value("type", "PUT") != "DELETE")
+          changes.back().value = decode_bytes(entry, "value");
+      }
+    }
+  } catch (const std::exception& error) {
+    return make_error(StatusCode::kUnavailable, "the watch has failed with '{:.200}': {}", lines,
+                      error.what());
+  }
+  return changes;
 }
 
 // Keys and values are Base64, so a quoted field name cannot occur inside one.

@@ -50,6 +50,9 @@ std::string encode_watch_request(const std::string& key_prefix, const std::strin
 Result<EtcdResponse> decode_response(const std::string& key_prefix, const std::string& body);
 // For /v3/cluster/member/list: the client URLs that the members advertise.
 Result<std::vector<std::string>> decode_member_urls(const std::string& body);
+// For complete lines of the stream of a watch. A compacted revision is kOutOfRange.
+Result<std::vector<Change>> decode_watch_lines(const std::string& key_prefix,
+                                               std::string_view lines);
 // True if the stream of a watch reports a change, or that its revision has been compacted.
 bool has_watch_fired(std::string_view stream);
 // True if the stream of a watch has fired, or reports that it has failed.

@@ -26,6 +26,12 @@ MonotonicTime EtcdStore::compute_deadline(MonotonicTime start_time) const {
   return std::max(start_time, last_response_time_) + client_.get_options().request_timeout;
 }
 
+Result<Revision> EtcdStore::convert_snapshot_revision(Revision revision) const {
+  if (revision != Revision{} && get_recovery_count(revision) < client_.get_options().recovery_count)
+    return make_error(StatusCode::kOutOfRange, "revision={} precedes a recovery", revision);
+  return client_.convert_to_etcd_revision(revision);
+}
+
 EtcdProgress EtcdStore::get_floor_progress() const {
   return get_floor() == nullptr ? EtcdProgress() : get_floor()->get_progress();
 }
@@ -97,10 +103,12 @@ Task<Result<ListResult>> EtcdStore::list_page(std::string prefix, std::string af
         std::min(client_.get_options().list_page_size, max_count - result.entries.size());
     if (!result.entries.empty()) after_key = result.entries.back().key;
     const std::string first_key = after_key.empty() ? prefix : std::max(prefix, after_key + '\0');
+    VARVE_CO_ASSIGN_OR_RETURN(const Revision etcd_revision,
+                              convert_snapshot_revision(result.revision));
     VARVE_CO_ASSIGN_OR_RETURN(
         EtcdResponse page,
         co_await send_read(
-            encode_list_request(get_key_prefix(), prefix, first_key, result.revision, page_size),
+            encode_list_request(get_key_prefix(), prefix, first_key, etcd_revision, page_size),
             Runtime::get_current().get_monotonic_time()));
     if (result.revision == Revision{}) result.revision = page.revision;
     for (std::vector<KeyValue>& range : page.ranges)
@@ -110,11 +118,12 @@ Task<Result<ListResult>> EtcdStore::list_page(std::string prefix, std::string af
 }
 
 Task<Result<ChangeList>> EtcdStore::list_changes(std::string prefix, Revision known_revision) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      EtcdResponse page,
-      co_await send_read(encode_change_list_request(get_key_prefix(), prefix, known_revision,
-                                                    client_.get_options().list_page_size),
-                         Runtime::get_current().get_monotonic_time()));
+  VARVE_CO_ASSIGN_OR_RETURN(EtcdResponse page,
+                            co_await send_read(encode_change_list_request(
+                                                   get_key_prefix(), prefix,
+                                                   client_.convert_to_etcd_revision(known_revision),
+                                                   client_.get_options().list_page_size),
+                                               Runtime::get_current().get_monotonic_time()));
   if (page.has_more) co_return co_await MetaStore::list_changes(std::move(prefix), known_revision);
   if (page.ranges.size() != 1) {
     co_return make_error(StatusCode::kUnavailable, "etcd returned range_count={} for one range",
@@ -141,7 +150,12 @@ Task<Result<CommitResult>> EtcdStore::commit(Transaction transaction) {
 }
 
 Task<> EtcdStore::wait_for_change(std::string prefix, Revision revision) {
-  return client_.wait_for_watch(encode_watch_request(get_key_prefix(), prefix, revision));
+  return client_.wait_for_watch(
+      encode_watch_request(get_key_prefix(), prefix, client_.convert_to_etcd_revision(revision)));
+}
+
+Task<Status> EtcdStore::follow_changes(Revision revision, ChangeHandler handle_changes) {
+  return client_.follow_changes(revision, get_floor_progress(), std::move(handle_changes));
 }
 
 }  // namespace varve::meta

@@ -21,6 +21,7 @@ class EtcdStore final : public MetaStore {
   Task<Result<ChangeList>> list_changes(std::string prefix, Revision known_revision) override;
   Task<Result<CommitResult>> commit(Transaction transaction) override;
   Task<> wait_for_change(std::string prefix, Revision revision) override;
+  Task<Status> follow_changes(Revision revision, ChangeHandler handle_changes) override;
 
  private:
   struct GetBatch {
@@ -43,6 +44,8 @@ class EtcdStore final : public MetaStore {
   Task<Result<std::vector<KeyValue>>> get_in_batch(GetQueue& queue, std::span<std::string> keys);
   Task<> send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch);
   Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime start_time);
+  // A snapshot of a lower recovery count counts as compacted.
+  Result<Revision> convert_snapshot_revision(Revision revision) const;
   EtcdProgress get_floor_progress() const;
   void record_response(const EtcdResponse& response);
   // Time spent waiting for a slot counts toward the timeout only while etcd sends no response.

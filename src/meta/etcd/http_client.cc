@@ -46,7 +46,7 @@ curl_socket_t open_socket(void* /*context*/, curlsocktype /*purpose*/, curl_sock
 
 }  // namespace
 
-struct HttpClient::Transfer {
+struct HttpClient::Transfer : std::enable_shared_from_this<Transfer> {
   ~Transfer() { curl_slist_free_all(headers); }
 
   static size_t append_to_body(char* data, size_t /*element_size*/, size_t size, void* context) {
@@ -54,6 +54,8 @@ struct HttpClient::Transfer {
     std::string& body = transfer.response.body;
     if (body.size() + size > max_response_size) return 0;
     body.append(data, size);
+    if (transfer.request.handle_lines && std::string_view(data, size).find('\n') != body.npos)
+      transfer.client->post_complete_lines(transfer);
     const auto is_complete = transfer.request.is_response_complete;
     transfer.has_ended_early = is_complete != nullptr && is_complete(body);
     return transfer.has_ended_early ? 0 : size;
@@ -70,6 +72,7 @@ struct HttpClient::Transfer {
 
   bool can_drain() const { return request.drain_timeout > 0s && response.was_request_sent; }
 
+  HttpClient* client = nullptr;
   HttpRequest request;
   Runtime* origin = nullptr;  // Null once the caller is gone.
 
@@ -103,6 +106,7 @@ HttpClient::~HttpClient() {
 
 Task<HttpResponse> HttpClient::post_request(HttpRequest request) {
   const auto transfer = std::make_shared<Transfer>();
+  transfer->client = this;
   transfer->request = std::move(request);
   transfer->origin = &Runtime::get_current();
   enqueue_transfer(transfer);
@@ -124,6 +128,19 @@ void HttpClient::enqueue_transfer(std::shared_ptr<Transfer> transfer) {
     changed_transfers_.push_back(std::move(transfer));
   }
   curl_multi_wakeup(multi_handle_);
+}
+
+void HttpClient::post_complete_lines(Transfer& transfer) {
+  std::string& body = transfer.response.body;
+  const size_t size = body.rfind('\n') + 1;
+  std::string lines = std::exchange(body, body.substr(size));
+  lines.resize(size);
+  const std::lock_guard lock(mutex_);
+  if (transfer.origin == nullptr) return;
+  // Only the caller's loop writes origin, so the callback needs no lock.
+  transfer.origin->post([transfer = transfer.shared_from_this(), lines = std::move(lines)] {
+    if (transfer->origin != nullptr) transfer->request.handle_lines(lines);
+  });
 }
 
 void HttpClient::run_transfers(const std::stop_token& stop_token) {

@@ -2,6 +2,7 @@
 
 #include <curl/curl.h>
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
@@ -24,6 +25,8 @@ struct HttpRequest {
   // For a streamed response: ends the transfer successfully when it returns true for the body so
   // far. It runs on the client's thread.
   bool (*is_response_complete)(std::string_view body) = nullptr;
+  // If set, it gets the response on the caller's event loop, in parts that end with a newline.
+  std::function<void(std::string_view lines)> handle_lines = {};
 };
 
 struct HttpResponse {
@@ -48,6 +51,7 @@ class HttpClient {
   struct Transfer;
 
   void enqueue_transfer(std::shared_ptr<Transfer> transfer);
+  void post_complete_lines(Transfer& transfer);
   void run_transfers(const std::stop_token& stop_token);
   void start_transfer(const std::shared_ptr<Transfer>& transfer);
   void finish_transfer(CURL* handle, CURLcode result);

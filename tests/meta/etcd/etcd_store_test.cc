@@ -420,5 +420,61 @@ TEST(EtcdMessagesTest, RejectsMalformedResponses) {
   }
 }
 
+TEST_F(EtcdStoreTest, FollowsChangesInOrderUntilACompaction) {
+  start_cluster(1);
+  const Revision start_revision = put("first", "1");
+  const Revision put_revision = put("large", std::string(mebibyte, 'v'));
+  std::vector<Change> changes;
+  Condition has_changes;
+  const auto append_changes = [&](std::vector<Change> new_changes) {
+    std::ranges::move(new_changes, std::back_inserter(changes));
+    has_changes.notify_all();
+  };
+  const auto follow_and_commit = [&]() -> Task<Status> {
+    std::optional<Status> status;
+    TaskGroup watch;
+    watch.spawn(
+        store_result(store_->follow_changes(start_revision, append_changes), status, has_changes));
+    while (changes.empty() && !status) co_await has_changes.wait();
+    Transaction transaction;
+    transaction.remove("first", start_revision);
+    transaction.put("empty", {}, "");
+    VARVE_CO_RETURN_IF_ERROR(co_await commit_transaction(*store_, {}, std::move(transaction)));
+    while (changes.size() < 3 && !status) co_await has_changes.wait();
+    co_return status.value_or(Status());
+  };
+  ASSERT_EQ(run(run_with_timeout(1min, follow_and_commit())), Status());
+  const Revision last_revision = get_next(put_revision);
+  EXPECT_THAT(
+      changes,
+      testing::ElementsAre(
+          testing::FieldsAre("large", testing::Optional(testing::SizeIs(mebibyte)), put_revision),
+          testing::FieldsAre("first", std::nullopt, last_revision),
+          testing::FieldsAre("empty", testing::Optional(testing::IsEmpty()), last_revision)));
+  HttpClient http(std::nullopt);
+  const HttpResponse compaction = run(http.post_request(
+      {.url = options_.endpoints[0] + "/v3/kv/compaction",
+       .body = fmt::format(R"({{"revision": "{}", "physical": true}})", last_revision)}));
+  ASSERT_EQ(compaction.status_code, 200);
+  EXPECT_TRUE(absl::IsOutOfRange(
+      run(run_with_timeout(1min, store_->follow_changes(start_revision, append_changes)))));
+}
+
+TEST_F(EtcdStoreTest, RecoveryCountOffsetsAllRevisions) {
+  start_cluster(1);
+  const Revision former_revision = put("key", "former");
+  options_.recovery_count = RecoveryCount{1};
+  connect_client();
+  const Revision revision = get_next(former_revision, int64_t{1} << 44);
+  EXPECT_EQ(run(store_->get("key")).value().revision, revision);
+  Transaction stale_transaction;
+  stale_transaction.put("key", former_revision, "stale");
+  EXPECT_FALSE(run(commit_transaction(*store_, {}, stale_transaction)).value().is_applied);
+  EXPECT_EQ(put("key", "new", revision), get_next(revision));
+  EXPECT_EQ(run(store_->list("key", revision)).value().entries.at(0).value, "former");
+  EXPECT_TRUE(absl::IsOutOfRange(run(store_->list("key", former_revision)).status()));
+  EXPECT_THAT(run(store_->list_changes("", revision)).value().changes.entries, testing::SizeIs(1));
+}
+
 }  // namespace
 }  // namespace varve::meta

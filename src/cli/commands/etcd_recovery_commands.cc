@@ -1,0 +1,202 @@
+// `varve cluster reset-etcd` and `varve cluster recover`, for the loss of etcd.
+
+#include "cli/cluster/etcd_config.h"
+#include "cli/cluster/local_cluster.h"
+#include "cli/command.h"
+#include "cli/output.h"
+#include "meta/journal/journal_protocol.h"
+#include "rpc/rpc_client.h"
+#include "runtime/combinators.h"
+
+namespace varve::cli {
+namespace {
+
+constexpr Duration node_timeout = 10s;
+constexpr Duration recovery_timeout = 1h;
+constexpr Duration restart_timeout = 60s;
+
+struct RecoverArguments {
+  bool is_confirmed = false;
+};
+
+// Returns the control address of the node that responds first.
+Task<Result<std::string>> select_coordinator(Session& session, rpc::RpcClient& rpc) {
+  std::optional<std::string> selected_address;
+  Status error;
+  Condition has_response;
+  const auto ping_node = [&](std::string address) -> Task<> {
+    const Result<Buffer> response = co_await rpc.call(address, rpc::ping_method, {}, node_timeout);
+    if (response.ok() && !selected_address) selected_address = std::move(address);
+    error.Update(response.status());
+    has_response.notify_all();
+  };
+  TaskGroup pings;
+  for (const node::NodeConfig& node : session.config.nodes)
+    pings.spawn(ping_node(node.get_address(node::Service::control)));
+  while (!selected_address && !pings.empty()) co_await has_response.wait();
+  if (selected_address) co_return *selected_address;
+  co_return make_error(StatusCode::kUnavailable,
+                       "none of the {} nodes responds ({}); start them, although etcd is lost",
+                       session.config.nodes.size(), error);
+}
+
+Task<Status> wait_until_unresponsive(rpc::RpcClient& rpc, std::string address) {
+  while (true) {
+    co_await sleep_for(1s);
+    VARVE_CO_RETURN_IF_ERROR(co_await rpc.call(address, rpc::ping_method, {}, node_timeout));
+  }
+}
+
+Task<Result<meta::RecoverResponse>> request_recovery(Session& session, bool is_confirmed) {
+  rpc::RpcClient rpc(session.runtime, session.tls, {.cluster_id = session.config.cluster_id});
+  VARVE_CO_ASSIGN_OR_RETURN(const std::string address, co_await select_coordinator(session, rpc));
+  meta::RecoverRequest request;
+  request.set_is_confirmed(is_confirmed);
+  for (const node::NodeConfig& node : session.config.nodes)
+    (*request.mutable_control_addresses())[get_value(node.id)] =
+        node.get_address(node::Service::control);
+  std::optional<Result<meta::RecoverResponse>> response;
+  std::optional<Status> ping_error;
+  Condition is_done;
+  TaskGroup tasks;
+  tasks.spawn(store_result(rpc.call_with_message<meta::RecoverResponse>(
+                               address, meta::recover_method, request, recovery_timeout),
+                           response, is_done));
+  tasks.spawn(store_result(wait_until_unresponsive(rpc, address), ping_error, is_done));
+  while (!response && !ping_error) co_await is_done.wait();
+  if (response) co_return *std::move(response);
+  co_return make_error(StatusCode::kUnavailable,
+                       "the node at {} has stopped responding ({}); repeat this command", address,
+                       *ping_error);
+}
+
+// Returns the health, once the cluster serves or restart_timeout has passed.
+Task<std::string> wait_for_restarted_nodes(Session& session) {
+  const MonotonicTime deadline = session.runtime.get_monotonic_time() + restart_timeout;
+  for (; session.runtime.get_monotonic_time() < deadline; co_await sleep_for(200ms)) {
+    const Result<admin::ClusterStatus> status = co_await session.admin.get_status();
+    if (status.ok() && status->health() != "unavailable") co_return status->health();
+  }
+  co_return "unavailable";
+}
+
+int64_t get_etcd_revision(const meta::JournalDescription& journal) {
+  return journal.revision() -
+         meta::get_revision_offset(meta::RecoveryCount{journal.recovery_count()});
+}
+
+Json convert_journals_to_json(const meta::RecoverResponse& response) {
+  Json nodes = Json::array();
+  for (const meta::JournalDescription& journal : response.journals()) {
+    const bool has_journal = journal.revision() != 0;
+    nodes.push_back({{"id", journal.node_id()},
+                     {"recovery_count", has_journal ? Json(journal.recovery_count()) : Json()},
+                     {"revision", has_journal ? Json(get_etcd_revision(journal)) : Json()},
+                     {"key_count", has_journal ? Json(journal.key_count()) : Json()},
+                     {"missing_reason", journal.loss().empty() ? Json() : Json(journal.loss())}});
+  }
+  return nodes;
+}
+
+void print_journals(const meta::RecoverResponse& response) {
+  std::vector<TableRow> rows{{"NODE", "RECOVERY COUNT", "REVISION", "KEYS", "STATE"}};
+  for (const meta::JournalDescription& journal : response.journals()) {
+    const auto format_number = [&](auto number) {
+      return journal.revision() == 0 ? "-" : fmt::to_string(number);
+    };
+    rows.push_back({fmt::to_string(journal.node_id()), format_number(journal.recovery_count()),
+                    format_number(get_etcd_revision(journal)), format_number(journal.key_count()),
+                    journal.loss().empty() ? "present" : "missing: " + journal.loss()});
+  }
+  print_table(rows);
+}
+
+Task<Status> run_recover(Session& session, const RecoverArguments& arguments) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::RecoverResponse response,
+      co_await run_with_progress(arguments.is_confirmed ? "Rebuilding etcd" : "Asking the nodes",
+                                 request_recovery(session, arguments.is_confirmed)));
+  if (!session.is_json) print_journals(response);
+  if (!response.refusal().empty()) co_return absl::FailedPreconditionError(response.refusal());
+  Json result{{"nodes", convert_journals_to_json(response)},
+              {"source_node", response.source_node_id()},
+              {"recovered", arguments.is_confirmed}};
+  std::string text = fmt::format(
+      "\nThe journal of node {} has every acknowledged change. --yes writes it to etcd, and "
+      "restarts the nodes.",
+      response.source_node_id());
+  if (arguments.is_confirmed) {
+    const std::string health =
+        co_await run_with_progress("Waiting for the nodes", wait_for_restarted_nodes(session));
+    result["recovery_count"] = response.recovery_count();
+    result["health"] = health;
+    text = fmt::format("\nRebuilt etcd from the journal of node {}. The health is {}.",
+                       response.source_node_id(), health);
+  }
+  print_result(session.is_json, result, text);
+  co_return Status();
+}
+
+Task<Status> check_etcd_is_unused(Session& session) {
+  const Result<meta::RecoverResponse> response =
+      co_await request_recovery(session, /*is_confirmed=*/false);
+  // The nodes need not run yet.
+  if (is_transient_error(response.status())) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(response);
+  if (response->is_etcd_in_use()) co_return absl::FailedPreconditionError(response->refusal());
+  co_return Status();
+}
+
+Result<std::vector<node::Path>> replace_etcd_tokens(const node::ClusterConfig& config) {
+  const std::string token = generate_etcd_token(config.cluster_id);
+  std::vector<node::Path> directories;
+  for (size_t number = 1;; ++number) {
+    node::Path directory = config.directory / "etcd" / fmt::to_string(number);
+    if (!node::is_existing_path(directory)) break;
+    VARVE_RETURN_IF_ERROR(replace_etcd_token(directory, token));
+    directories.push_back(std::move(directory));
+  }
+  if (!directories.empty()) return directories;
+  return make_error(StatusCode::kFailedPrecondition,
+                    "'{}' has no directory etcd/1; run this command with the directory that "
+                    "`cluster init` has written",
+                    config.directory.string());
+}
+
+Task<Status> run_reset_etcd(Session& session, const NoArguments& /*arguments*/) {
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await run_with_progress("Asking the nodes", check_etcd_is_unused(session)));
+  if (session.config.is_local()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await reset_local_etcd(session.config));
+    const Json result{{"directories", Json::array()}, {"started", true}};
+    print_result(session.is_json, result,
+                 "Started an empty etcd. Run `varve cluster recover` next.");
+    co_return Status();
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const auto directories, replace_etcd_tokens(session.config));
+  std::string text =
+      "Wrote a new token to these members' etcd.yaml. Copy each to its host, start the member "
+      "without its former data, and run `varve cluster recover`:";
+  for (const node::Path& directory : directories) text += "\n" + directory.string();
+  const Json result{{"directories", directories}, {"started", false}};
+  print_result(session.is_json, result, text);
+  co_return Status();
+}
+
+}  // namespace
+
+void add_etcd_recovery_commands(CommandLine& command_line, CLI::App& cluster_group) {
+  command_line.add_command(cluster_group,
+                           {"reset-etcd", "Configure an empty etcd in place of a lost one",
+                            "varve cluster reset-etcd --cluster production"},
+                           run_reset_etcd);
+  auto [app, arguments] = command_line.add_command(
+      cluster_group,
+      {"recover", "Rebuild a lost etcd from the metadata journal on the nodes",
+       "varve cluster recover --yes"},
+      run_recover);
+  app.add_flag("--yes", arguments.is_confirmed,
+               "Rebuild etcd and restart the nodes, instead of only describing the journals");
+}
+
+}  // namespace varve::cli

@@ -1,0 +1,266 @@
+#include "meta/journal/journal_file.h"
+
+#include "base/checksum.h"
+#include "base/encoding.h"
+#include "base/message.h"
+#include "runtime/cross_thread.h"
+
+namespace varve::meta {
+namespace {
+
+constexpr uint32_t frame_magic = 0x4a4d5256;  // "VRMJ"
+constexpr uint32_t frame_version = 1;
+constexpr uint64_t frame_alignment = Buffer::direct_io_alignment;
+// A file has space for changes of the size of its listing, and at least this.
+constexpr uint64_t min_change_space = 512 * kibibyte;
+
+struct FrameHeader {
+  uint32_t magic = frame_magic;
+  uint32_t version = frame_version;
+  Revision previous_revision{};  // Zero for a listing.
+  Revision revision{};
+  RecoveryCount recovery_count{};
+  uint32_t payload_size = 0;
+  uint32_t payload_checksum = 0;
+  uint32_t checksum = 0;  // CRC32C of bytes [0, 36).
+
+  JournalPosition get_position() const { return {recovery_count, revision}; }
+  uint32_t compute_checksum() const {
+    return compute_crc32c(get_object_bytes(*this).first(offsetof(FrameHeader, checksum)));
+  }
+};
+static_assert(sizeof(FrameHeader) == 40 && offsetof(FrameHeader, checksum) == 36);
+static_assert(std::has_unique_object_representations_v<FrameHeader>);
+
+uint64_t get_frame_size(uint64_t payload_size) {
+  return (sizeof(FrameHeader) + payload_size + frame_alignment - 1) / frame_alignment *
+         frame_alignment;
+}
+
+Buffer encode_frame(Revision previous_revision, JournalPosition position,
+                    const JournalEntries& entries) {
+  const Buffer payload = serialize_message(entries);
+  FrameHeader header{.previous_revision = previous_revision,
+                     .revision = position.revision,
+                     .recovery_count = position.recovery_count,
+                     .payload_size = static_cast<uint32_t>(payload.size()),
+                     .payload_checksum = compute_crc32c(payload)};
+  header.checksum = header.compute_checksum();
+  Buffer frame = Buffer::allocate_aligned(get_frame_size(payload.size()));
+  const auto payload_begin = std::ranges::copy(get_object_bytes(header), frame.begin()).out;
+  std::fill(std::ranges::copy(payload, payload_begin).out, frame.end(), std::byte{});
+  return frame;
+}
+
+struct FileScan {
+  JournalPosition position;        // Of the last frame of the chain that begins at offset 0.
+  std::vector<ByteSpan> payloads;  // Of that chain.
+  // Of any intact frame. Each is written after the sync of the one before it, and those that remain
+  // from an earlier use of the file are older, so only damage puts this after every chain.
+  JournalPosition newest_position;
+};
+
+FileScan scan_file(ByteSpan bytes) {
+  FileScan scan;
+  uint64_t chain_end_offset = 0;
+  for (uint64_t offset = 0; offset < bytes.size();) {
+    ByteReader reader(bytes.subspan(offset));
+    const auto header = reader.read<FrameHeader>();
+    const bool has_header = header.magic == frame_magic && header.version == frame_version &&
+                            header.checksum == header.compute_checksum();
+    const ByteSpan payload = reader.read_bytes(has_header ? header.payload_size : 0);
+    if (!has_header || !reader.is_valid() || compute_crc32c(payload) != header.payload_checksum) {
+      offset += frame_alignment;
+      continue;
+    }
+    const JournalPosition previous_position{offset == 0 ? RecoveryCount{} : header.recovery_count,
+                                            header.previous_revision};
+    const bool continues_chain = offset == chain_end_offset && previous_position == scan.position;
+    offset += get_frame_size(payload.size());
+    scan.newest_position = std::max(scan.newest_position, header.get_position());
+    if (!continues_chain) continue;
+    scan.position = header.get_position();
+    scan.payloads.push_back(payload);
+    chain_end_offset = offset;
+  }
+  return scan;
+}
+
+Result<JournalEntries> replay_payloads(const std::vector<ByteSpan>& payloads) {
+  std::map<std::string, JournalEntry> entries_by_key;
+  for (const ByteSpan payload : payloads) {
+    VARVE_ASSIGN_OR_RETURN(JournalEntries frame, parse_message<JournalEntries>(payload));
+    for (JournalEntry& entry : *frame.mutable_entries()) {
+      if (entry.has_value()) {
+        entries_by_key[entry.key()].Swap(&entry);
+      } else {
+        entries_by_key.erase(entry.key());
+      }
+    }
+  }
+  JournalEntries keys;
+  for (auto& [key, entry] : entries_by_key) *keys.add_entries() = std::move(entry);
+  std::sort(keys.mutable_entries()->pointer_begin(), keys.mutable_entries()->pointer_end(),
+            [](const JournalEntry* left, const JournalEntry* right) {
+              if (left->revision() != right->revision())
+                return left->revision() < right->revision();
+              return left->key() < right->key();
+            });
+  return keys;
+}
+
+std::string get_directory(const std::string& data_directory) {
+  return fmt::format("{}/{}", data_directory, journal_directory_name);
+}
+
+std::string get_file_path(const std::string& directory, size_t file_index) {
+  return fmt::format("{}/keys-{}", directory, file_index);
+}
+
+// A missing file is empty. The sync covers the last write of a killed process.
+Task<Result<Buffer>> sync_and_read_file(FileSystem& file_system, std::string path) {
+  auto file = co_await file_system.open_file(std::move(path), OpenMode::existing);
+  if (absl::IsNotFound(file.status())) co_return Buffer();
+  VARVE_CO_RETURN_IF_ERROR(file);
+  VARVE_CO_RETURN_IF_ERROR(co_await (*file)->sync());
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await (*file)->get_size());
+  if (size == 0) co_return Buffer();
+  co_return co_await (*file)->read(0, size);
+}
+
+JournalContents decode_files(const std::array<Result<Buffer>, 2>& files) {
+  JournalContents contents;
+  FileScan newest_scan;
+  JournalPosition newest_position;
+  for (const Result<Buffer>& file : files) {
+    contents.damage.Update(file.status());
+    if (!file.ok()) continue;
+    FileScan scan = scan_file(*file);
+    newest_position = std::max(newest_position, scan.newest_position);
+    if (scan.position > newest_scan.position) newest_scan = std::move(scan);
+  }
+  if (newest_position > newest_scan.position) {
+    contents.damage.Update(make_error(StatusCode::kDataLoss,
+                                      "a frame between revision={} and revision={} is damaged",
+                                      newest_scan.position.revision, newest_position.revision));
+  }
+  Result<JournalEntries> keys = replay_payloads(newest_scan.payloads);
+  contents.damage.Update(keys.status());
+  if (!keys.ok()) return contents;
+  contents.position = newest_scan.position;
+  contents.keys = *std::move(keys);
+  return contents;
+}
+
+// Returns the listing at position, from a file that ends at previous_revision and the later frame.
+Result<Buffer> merge_frames(const Buffer& file, Revision previous_revision,
+                            JournalPosition position, const JournalEntries& changes) {
+  FileScan scan = scan_file(file);
+  if (scan.position.revision != previous_revision) {
+    return make_error(StatusCode::kDataLoss,
+                      "the metadata journal ends at revision={} instead of revision={}",
+                      scan.position.revision, previous_revision);
+  }
+  const Buffer payload = serialize_message(changes);
+  scan.payloads.push_back(payload);
+  VARVE_ASSIGN_OR_RETURN(const JournalEntries keys, replay_payloads(scan.payloads));
+  return encode_frame({}, position, keys);
+}
+
+}  // namespace
+
+Task<JournalContents> read_journal(FileSystem& file_system, std::string data_directory) {
+  std::array<Result<Buffer>, 2> files;
+  for (size_t index = 0; index < files.size(); ++index) {
+    files[index] = co_await sync_and_read_file(file_system,
+                                               get_file_path(get_directory(data_directory), index));
+  }
+  auto decode = [files = std::move(files)] { return decode_files(files); };
+  co_return co_await run_in_worker(std::move(decode));
+}
+
+JournalWriter::JournalWriter(FileSystem& file_system, std::string data_directory)
+    : file_system_(file_system), directory_(get_directory(data_directory)) {}
+
+Task<bool> JournalWriter::load_position() {
+  JournalPosition newest_position;
+  for (size_t index = 0; index < files_.size(); ++index) {
+    const Result<Buffer> bytes =
+        co_await sync_and_read_file(file_system_, get_file_path(directory_, index));
+    const FileScan scan = bytes.ok() ? scan_file(*bytes) : FileScan();
+    newest_position = std::max(newest_position, scan.newest_position);
+    if (scan.position <= position_) continue;
+    position_ = scan.position;
+    current_index_ = index;
+  }
+  co_return newest_position == position_;
+}
+
+Task<Status> JournalWriter::write_listing(JournalPosition position, JournalEntries keys) {
+  if (position < position_) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "etcd is at revision={}, but the metadata journal has revision={}",
+                         position.revision, position_.revision);
+  }
+  auto encode = [position, keys = std::move(keys)] { return encode_frame({}, position, keys); };
+  Buffer frame = co_await run_in_worker(std::move(encode));
+  co_return co_await replace_file(position, std::move(frame));
+}
+
+Task<Status> JournalWriter::append_changes(Revision revision, JournalEntries changes) {
+  const JournalPosition position{position_.recovery_count, revision};
+  File& file = *files_[current_index_];
+  const uint64_t frame_size = get_frame_size(changes.ByteSizeLong());
+  if (end_offset_ + frame_size <= max_end_offset_) {
+    VARVE_CO_RETURN_IF_ERROR(co_await file.write_and_sync(
+        end_offset_, encode_frame(position_.revision, position, changes)));
+    end_offset_ += frame_size;
+    position_ = position;
+    co_return Status();
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(Buffer bytes, co_await file.read(0, end_offset_));
+  auto merge = [bytes = std::move(bytes), previous_revision = position_.revision, position,
+                changes = std::move(changes)] {
+    return merge_frames(bytes, previous_revision, position, changes);
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(Buffer frame, co_await run_in_worker(std::move(merge)));
+  co_return co_await replace_file(position, std::move(frame));
+}
+
+Task<Status> JournalWriter::replace_file(JournalPosition position, Buffer frame) {
+  const size_t index =
+      is_rule_enforced("meta.journal_keeps_previous_file") ? 1 - current_index_ : current_index_;
+  const uint64_t listing_size = frame.size();
+  const uint64_t change_space = std::max(listing_size, min_change_space);
+  const uint64_t expected_size = listing_size + change_space;
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t size, co_await reserve_file(index, expected_size));
+  VARVE_CO_RETURN_IF_ERROR(co_await files_[index]->write_and_sync(0, std::move(frame)));
+  current_index_ = index;
+  position_ = position;
+  end_offset_ = listing_size;
+  // The holders get the same changes, and would otherwise all replace their files at once.
+  const uint64_t jitter = Runtime::get_current().get_random() % (change_space / 4);
+  max_end_offset_ = std::min(size, expected_size - jitter);
+  if (!is_rule_enforced("meta.journal_reserves_space")) co_return Status();
+  co_return (co_await reserve_file(1 - index, expected_size)).status();
+}
+
+Task<Result<uint64_t>> JournalWriter::reserve_file(size_t file_index, uint64_t size) {
+  if (files_[file_index] == nullptr) {
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.create_directories(directory_));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        auto file,
+        co_await file_system_.open_file(get_file_path(directory_, file_index), OpenMode::create));
+    VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(directory_));
+    files_[file_index] = std::move(file);
+  }
+  File& file = *files_[file_index];
+  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t current_size, co_await file.get_size());
+  if (current_size >= size) co_return current_size;
+  const Status status = co_await file.allocate(size);
+  if (absl::IsResourceExhausted(status)) co_return current_size;
+  VARVE_CO_RETURN_IF_ERROR(status);
+  co_return size;
+}
+
+}  // namespace varve::meta

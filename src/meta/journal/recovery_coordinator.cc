@@ -1,0 +1,165 @@
+#include "meta/journal/recovery_coordinator.h"
+
+#include <spdlog/spdlog.h>
+
+#include <set>
+
+#include "meta/journal/recovery_plan.h"
+#include "meta/journal/recovery_record.h"
+#include "meta/transaction_runner.h"
+#include "runtime/combinators.h"
+
+namespace varve::meta {
+namespace {
+
+constexpr Duration node_timeout = 10s;
+constexpr Duration etcd_timeout = 20s;
+constexpr size_t max_keys_per_transaction = 100;
+// Each transaction of an import compares and replaces this key. So all are applied in one etcd, and
+// no delayed copy of one can replace a later value.
+constexpr const char* import_progress_key = "imported_key_count";
+
+template <typename T>
+Task<T> run_on_new_etcd(Task<T> task) {
+  T result = co_await run_with_timeout(etcd_timeout, std::move(task));
+  if (!absl::IsDeadlineExceeded(get_status(result))) co_return result;
+  co_return make_error(StatusCode::kUnavailable,
+                       "etcd has accepted no write for {} s; run `varve cluster reset-etcd`, start "
+                       "its members, and repeat this command",
+                       etcd_timeout / 1s);
+}
+
+class RecoveryCoordinator {
+ public:
+  RecoveryCoordinator(RecoveryServices services, RecoverRequest request)
+      : services_(std::move(services)), request_(std::move(request)) {}
+
+  Task<Result<RecoverResponse>> recover_etcd() {
+    co_await collect_journals(/*seal_count=*/{});
+    RecoverResponse plan = plan_recovery(request_, journals_);
+    if (!request_.is_confirmed() || !plan.refusal().empty()) co_return plan;
+    RecoveryCount known_count{};
+    for (const auto& [id, journal] : journals_) {
+      known_count = std::max({known_count, RecoveryCount{journal.sealed_count()},
+                              RecoveryCount{journal.recovery_count()}});
+    }
+    // This also shows that etcd accepts writes, before the seals, which cannot be undone.
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const RecoveryCount count,
+        co_await run_on_new_etcd(reserve_recovery_count(services_.record_store, known_count)));
+    co_await collect_journals(count);
+    plan = plan_recovery(request_, journals_);
+    if (!plan.refusal().empty()) co_return plan;
+    const JournalDescription& source = *find_newest_journal(journals_);
+    spdlog::warn("event=etcd_recovery recovery_count={} source_node_id={} revision={} key_count={}",
+                 count, source.node_id(), source.revision(), source.key_count());
+    if (!is_rule_enforced("meta.recovery_is_published_last"))
+      VARVE_CO_RETURN_IF_ERROR(co_await publish_recovery_count(services_.record_store, count));
+    VARVE_CO_RETURN_IF_ERROR(co_await import_keys(source, count));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await run_on_new_etcd(publish_recovery_count(services_.record_store, count)));
+    plan.set_recovery_count(get_value(count));
+    co_return plan;
+  }
+
+ private:
+  // Asks the nodes of the configuration, and those that any response lists.
+  Task<> collect_journals(RecoveryCount seal_count) {
+    journals_.clear();
+    DescribeJournalRequest request;
+    request.set_seal_count(get_value(seal_count));
+    std::set<std::string> asked_addresses;
+    std::set<std::string> addresses;
+    for (const auto& [id, address] : request_.control_addresses()) addresses.insert(address);
+    while (addresses.size() > asked_addresses.size()) {
+      TaskGroup calls;
+      for (const std::string& address : std::set(addresses)) {
+        if (asked_addresses.insert(address).second)
+          calls.spawn(collect_journal(address, request, addresses));
+      }
+      co_await calls.wait_until_empty();
+    }
+  }
+
+  Task<> collect_journal(std::string address, DescribeJournalRequest request,
+                         std::set<std::string>& addresses) {
+    Result<JournalDescription> journal =
+        co_await services_.rpc.call_with_message<JournalDescription>(
+            address, describe_journal_method, request, node_timeout);
+    if (!journal.ok()) {
+      spdlog::warn("event=journal_unavailable address={} error=\"{}\"", address, journal.status());
+      co_return;
+    }
+    for (const NodeRecord& node : journal->nodes()) {
+      if (!node.is_removed()) addresses.insert(node.control_address());
+    }
+    const NodeId id{journal->node_id()};
+    if (journals_.contains(id) && get_position(journals_[id]) >= get_position(*journal)) co_return;
+    journals_[id] = *std::move(journal);
+    journal_addresses_[id] = std::move(address);
+  }
+
+  // The keys keep the order of their revisions.
+  Task<Status> import_keys(const JournalDescription& source, RecoveryCount count) {
+    VARVE_CO_ASSIGN_OR_RETURN(const std::unique_ptr<MetaStore> store,
+                              services_.create_recovered_store(count));
+    ReadJournalRequest request;
+    request.set_recovery_count(source.recovery_count());
+    request.set_revision(source.revision());
+    for (uint64_t index = 0; index < source.key_count();) {
+      request.set_first_index(index);
+      VARVE_CO_ASSIGN_OR_RETURN(const JournalEntries page,
+                                co_await services_.rpc.call_with_message<JournalEntries>(
+                                    journal_addresses_[NodeId{source.node_id()}],
+                                    read_journal_method, request, node_timeout));
+      Transaction transaction;
+      size_t size = 0;
+      for (const JournalEntry& entry : page.entries()) {
+        const size_t entry_size = entry.key().size() + entry.value().size();
+        if (transaction.mutations.size() == max_keys_per_transaction ||
+            size + entry_size > max_transaction_size / 2) {
+          VARVE_CO_RETURN_IF_ERROR(co_await commit_keys(*store, std::exchange(transaction, {})));
+          size = 0;
+        }
+        size += entry_size;
+        if (entry.key() != import_progress_key)
+          transaction.mutations.push_back({entry.key(), entry.value()});
+      }
+      VARVE_CO_RETURN_IF_ERROR(co_await commit_keys(*store, std::move(transaction)));
+      index += page.entries_size();
+    }
+    co_return Status();
+  }
+
+  Task<Status> commit_keys(MetaStore& store, Transaction transaction) {
+    if (transaction.mutations.empty()) co_return Status();
+    imported_key_count_ += transaction.mutations.size();
+    transaction.put(import_progress_key, import_revision_, fmt::to_string(imported_key_count_));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const CommitResult result,
+        co_await run_on_new_etcd(commit_transaction(store, {}, std::move(transaction))));
+    if (!result.is_applied) {
+      co_return make_error(StatusCode::kAborted,
+                           "etcd has lost keys during the recovery, or its endpoints belong to "
+                           "different etcd clusters; repeat this command");
+    }
+    import_revision_ = result.revision;
+    co_return Status();
+  }
+
+  const RecoveryServices services_;
+  const RecoverRequest request_;
+  JournalsByNode journals_;
+  std::map<NodeId, std::string> journal_addresses_;
+  uint64_t imported_key_count_ = 0;
+  Revision import_revision_{};
+};
+
+}  // namespace
+
+Task<Result<RecoverResponse>> recover_etcd(RecoveryServices services, RecoverRequest request) {
+  RecoveryCoordinator coordinator(std::move(services), std::move(request));
+  co_return co_await coordinator.recover_etcd();
+}
+
+}  // namespace varve::meta

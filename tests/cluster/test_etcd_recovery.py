@@ -1,0 +1,187 @@
+"""`cluster recover` rebuilds a lost etcd from the nodes, and loses no acknowledged write."""
+
+import json
+import os
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+from etcd_client import run_etcdctl
+from local_cluster import (BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, is_listening, run_program,
+                           wait_until)
+from nbd_client import read_export
+from secured_cluster import NODE_COUNT, SecuredCluster
+from test_etcd_rollback import (check_refusal, get_etcdctl_options, kill_nodes, read_status,
+                                run_restored_etcd, save_snapshot, write_disk)
+from test_foreign_etcd import kill_member
+from workload import Workload, stop_and_verify, wait_for_progress
+
+
+def stop_members(members):
+    for member in members:
+        kill_member(member)
+    addresses = [member["endpoint"].removeprefix("http://") for member in members]
+    wait_until(lambda: not any(map(is_listening, addresses)), "the addresses were free")
+
+
+def lose_etcd(members):
+    stop_members(members)
+    for member in members:
+        shutil.rmtree(member["data_directory"])
+
+
+def test_running_clients_lose_nothing_with_etcd_and_two_nodes(start_cluster, layout_flag):
+    cluster = start_cluster(layout_flag)
+    members = cluster.get_status()["etcd_members"]
+    gateway = cluster.start_gateway()
+    workloads = [Workload(cluster, f"disk-{index}", gateway) for index in range(3)]
+    cluster.run("cluster", "gc")
+    cluster.create_disk("deleted", MEBIBYTE)
+    cluster.run("disk", "delete", "deleted")
+    wait_for_progress(workloads)
+    cluster.create_disk("last", MEBIBYTE)
+    lose_etcd(members)
+    lost_nodes = [cluster.nodes[1], cluster.nodes[4]]
+    for node in lost_nodes:
+        node.destroy()
+
+    cluster.run("cluster", "reset-etcd")
+    plan = cluster.run_json("cluster", "recover")
+    assert not plan["recovered"]
+    assert [node["id"] for node in plan["nodes"] if node["missing_reason"]] == [1, 4]
+    assert cluster.run_json("cluster", "recover", "--yes")["recovery_count"] == 1
+    wait_for_progress(workloads)
+    assert {disk["name"] for disk in cluster.run_json("disk", "list")} == {
+        "disk-0", "disk-1", "disk-2", "last"}
+
+    cluster.start()
+    cluster.wait_until_healthy()
+    cluster.run("cluster", "gc")
+    cluster.run("cluster", "scrub")
+    stop_and_verify(workloads)
+
+
+def test_stopped_cluster_is_recovered_twice(cluster):
+    contents = {}
+    for count in (1, 2):
+        members = cluster.get_status()["etcd_members"]
+        cluster.create_disk(f"disk-{count}", MEBIBYTE)
+        contents[f"disk-{count}"] = write_disk(cluster, f"disk-{count}")
+        kill_nodes(cluster)
+        lose_etcd(members)
+        assert "cluster reset-etcd" in cluster.run("cluster", "up", check=False).stderr
+        cluster.run("cluster", "reset-etcd")
+        assert cluster.run_json("cluster", "recover", "--yes")["recovery_count"] == count
+        cluster.start()
+    assert {name: read_export(cluster.nodes[2].address, name) for name in contents} == contents
+
+
+def test_older_snapshot_is_recovered_in_place(cluster):
+    members = cluster.get_status()["etcd_members"]
+    snapshot_path = save_snapshot(cluster)
+    cluster.create_disk("web", MEBIBYTE)
+    contents = write_disk(cluster, "web")
+    with run_restored_etcd(cluster, members, snapshot_path):
+        check_refusal(cluster)
+        cluster.run("cluster", "recover", "--yes")
+        cluster.wait_until_healthy()
+        assert read_export(cluster.nodes[2].address, "web") == contents
+
+
+def test_former_members_that_return_change_nothing(cluster):
+    members = cluster.get_status()["etcd_members"]
+    for index in range(30):  # A longer Raft log would let the former members win an election.
+        run_etcdctl(get_etcdctl_options(cluster), "put", "unrelated", str(index))
+    stop_members(members)
+    cluster.run("cluster", "reset-etcd")
+    cluster.run("cluster", "recover", "--yes")
+    cluster.wait_until_healthy()
+    cluster.create_disk("web", MEBIBYTE)
+    contents = write_disk(cluster, "web")
+
+    returning_members = cluster.get_status()["etcd_members"][3:]
+    stop_members(returning_members)
+    for member in returning_members:
+        directory = Path(member["data_directory"])
+        shutil.rmtree(directory)
+        next(directory.parent.glob("data.former-*")).rename(directory)
+    kill_nodes(cluster)
+    cluster.start()
+    cluster.create_disk("newer", MEBIBYTE)
+    assert read_export(cluster.nodes[2].address, "web") == contents
+    wait_until(lambda: [member["state"] for member in read_status(cluster)["etcd_members"]]
+               == ["up"] * 3 + ["down"] * 2, "only the new members were up")
+
+
+def test_recovery_is_refused_for_a_working_etcd_and_without_three_nodes(cluster):
+    members = cluster.get_status()["etcd_members"]
+    for arguments in (["reset-etcd"], ["recover", "--yes"]):
+        result = cluster.run("cluster", *arguments, check=False)
+        assert result.returncode == 1 and "etcd needs no recovery" in result.stderr
+    cluster.create_disk("web", MEBIBYTE)
+    lose_etcd(members)
+    cluster.run("cluster", "reset-etcd")
+    for node_id in (1, 2, 3):
+        cluster.nodes[node_id].kill()
+    result = cluster.run("cluster", "recover", "--yes", check=False)
+    assert result.returncode == 1 and "nodes [1, 2, 3] are missing" in result.stderr
+
+
+def test_changes_continue_beside_another_user_of_etcd(cluster):
+    for index in range(3):
+        run_etcdctl(get_etcdctl_options(cluster), "put", "unrelated", str(index))
+        assert len(cluster.run_json("disk", "list")) == index
+        cluster.create_disk(f"disk-{index}", MEBIBYTE)
+
+
+# The page's scp, ssh and systemctl act on the directories and processes of SecuredCluster.
+HOST_FUNCTIONS = """
+get_directory() { echo "$SCRATCH/host-etcd-${1#root@store}"; }
+scp() { cp "$1" "$(get_directory "${2%%:*}")/"; }
+ssh() { (cd "$(get_directory "$1")"; eval "${2//\\/var\\/lib\\/varve\\/etcd/$PWD}"); }
+chown() { :; }
+systemctl() {
+  if [[ $1 == start ]]; then etcd --config-file etcd.yaml >etcd.log 2>&1 & echo $! >pid; fi
+}
+"""
+
+
+def test_commands_of_the_page_recover_a_secured_cluster():
+    page = (REPOSITORY / "docs/etcd-recovery.md").read_text()
+    script = "".join(re.findall(r"^```sh\n(.*?)^```", page, re.MULTILINE | re.DOTALL))
+    contents = os.urandom(MEBIBYTE)
+    with SecuredCluster() as cluster:
+        cluster.initialize(cluster.directory)
+        members = [cluster.start_etcd_member(number) for number in range(1, NODE_COUNT + 1)]
+        for node_id in range(1, NODE_COUNT + 1):
+            cluster.start_node(node_id)
+        cluster.wait_until_healthy()
+        bundles = {name: cluster.issue_client(name) for name in ("granted", "revoked")}
+        cluster.create_disk("web", MEBIBYTE)
+        for name in bundles:
+            cluster.run("client", "grant", name, "web")
+        with cluster.open_nbd(bundles["granted"], "web") as disk:
+            disk.pwrite(contents, 0)
+        cluster.run("client", "revoke", "revoked", "web")
+        for member in members:
+            member.kill()
+            member.wait()
+        (cluster.scratch_directory / "production").symlink_to(cluster.directory)
+        config_path = cluster.scratch_directory / "host-etcd-1/etcd.yaml"
+        former_token = json.loads(config_path.read_text())["initial-cluster-token"]
+
+        try:
+            run_program("timeout", TIMEOUT - 10, "bash", "-eux", "-c", HOST_FUNCTIONS + script,
+                        cwd=cluster.scratch_directory, stdin=subprocess.DEVNULL,
+                        env={**cluster.environment, "SCRATCH": str(cluster.scratch_directory),
+                             "PATH": f"{BINARY.parent}:{os.environ['PATH']}"})
+            assert json.loads(config_path.read_text())["initial-cluster-token"] != former_token
+            cluster.wait_until_healthy()
+            with cluster.open_nbd(bundles["granted"], "web") as disk:
+                assert disk.pread(MEBIBYTE, 0) == contents
+            assert [grant["client"] for grant in cluster.run_json("client", "list")] == [
+                "granted"]
+        finally:
+            for path in cluster.scratch_directory.glob("host-etcd-*/pid"):
+                run_program("kill", "-KILL", path.read_text().strip(), check=False)

@@ -1,0 +1,155 @@
+#include "nbd/nbd_client.h"
+#include "sim_harness/node_cluster.h"
+#include "support/seed_range.h"
+#include "support/status_matchers.h"
+
+// A whole cluster loses etcd. The rules of the metadata journal have their tests in tests/meta.
+
+namespace varve {
+namespace {
+
+class RecoveryCluster : public NodeCluster {
+ public:
+  explicit RecoveryCluster(uint64_t seed = 1) : NodeCluster(seed, 5) {
+    run_for(5s);
+    EXPECT_OK(create_disk("a"));
+  }
+
+  Status create_disk(const std::string& name) {
+    admin::Change change;
+    auto& disk = *change.mutable_create_disks()->add_disks();
+    disk.set_name(name);
+    disk.set_size_bytes(mebibyte);
+    return run(apply_change(change));
+  }
+  Result<std::unique_ptr<nbd::NbdClient>> connect_to_disk(const std::string& name) {
+    return run(
+        nbd::NbdClient::connect(get_driver(), draw_nbd_address(/*uses_gateway=*/true), name));
+  }
+  Status write_block(nbd::NbdClient& client, uint64_t index) {
+    Buffer block = Buffer::allocate(block_size);
+    std::ranges::fill(block, static_cast<std::byte>(index + 1));
+    return run(client.write(index * block_size, std::move(block)), 1min);
+  }
+  Status check_blocks(nbd::NbdClient& client, uint64_t block_count) {
+    VARVE_ASSIGN_OR_RETURN(const Buffer bytes, run(client.read(0, block_count * block_size), 1min));
+    for (uint64_t offset = 0; offset < bytes.size(); ++offset) {
+      if (bytes.data()[offset] != static_cast<std::byte>(offset / block_size + 1))
+        return make_error(StatusCode::kDataLoss, "the byte at offset={} is wrong", offset);
+    }
+    return {};
+  }
+  Status collect_garbage() {
+    admin::Query query;
+    query.mutable_collect_garbage();
+    return run(get_admin().run_query(query), 2min).status();
+  }
+};
+
+TEST(EtcdRecoveryTest, RunningClientLosesNothingWithEtcdAndTwoNodes) {
+  for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(5); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    RecoveryCluster cluster(seed);
+    const auto client = cluster.connect_to_disk("a").value();
+    for (uint64_t index = 0; index < 40; ++index) {
+      ASSERT_OK(cluster.write_block(*client, index));
+      cluster.run_for(cluster.get_random().draw_duration({0s, 1s}));
+      if (index == 20) ASSERT_OK(cluster.collect_garbage());
+    }
+    ASSERT_OK(cluster.create_disk("b"));
+    cluster.get_etcd().lose_data();
+    for (const uint64_t index : {seed % 5, (seed + 1) % 5}) {
+      cluster.get_host(index).cut_power();
+      cluster.get_host(index).get_disk().wipe();
+    }
+    ASSERT_OK(cluster.run(cluster.recover_etcd(cluster.get_host((seed + 2) % 5))));
+    ASSERT_OK(cluster.write_block(*client, 40));
+    EXPECT_OK(cluster.check_blocks(*client, 41));
+    for (size_t index = 0; index < 5; ++index)
+      cluster.start_node_if_stopped(cluster.get_host(index));
+    cluster.run_for(2min);
+    EXPECT_OK(cluster.run(cluster.check_health()));
+    EXPECT_OK(cluster.collect_garbage());
+    EXPECT_OK(cluster.run(cluster.scrub()));
+    cluster.restart_all_nodes();
+    EXPECT_OK(cluster.check_blocks(*client, 41));
+    EXPECT_OK(cluster.connect_to_disk("b"));
+  }
+}
+
+// Three nodes are rolled back while they restart, so no remaining node has the last write.
+TEST(EtcdRecoveryTest, LogThatIsRolledBackDuringTheRestartProvesNoAbsence) {
+  expect_rule_is_necessary("log.handover_checks_position", "is wrong", []() -> Status {
+    RecoveryCluster cluster;
+    const auto client = cluster.connect_to_disk("a").value();
+    VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 0));
+    cluster.get_etcd().lose_data();
+    cluster.run_for(100ms);
+    std::vector<simulator::SimulatedDisk::Snapshot> snapshots;
+    for (size_t index = 0; index < 3; ++index)
+      snapshots.push_back(cluster.get_host(index).get_disk().take_snapshot());
+    VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 1));
+    for (const size_t index : {3, 4}) cluster.get_host(index).cut_power();
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.recover_etcd(cluster.get_host(0))));
+    std::set<size_t> indexes{0, 1, 2};
+    const auto roll_back_stopped_log = [&](size_t index) {
+      if (cluster.get_host(index).is_running()) return false;
+      simulator::SimulatedDisk& disk = cluster.get_host(index).get_disk();
+      simulator::SimulatedDisk::Snapshot files = disk.take_snapshot();
+      for (const std::string& path : disk.list_files("/data/log/")) files.files.erase(path);
+      for (const auto& [path, contents] : snapshots[index].files) {
+        if (path.starts_with("/data/log/")) files.files.emplace(path, contents);
+      }
+      disk.roll_back(files);
+      return true;
+    };
+    EXPECT_TRUE(cluster.run_until([&] {
+      std::erase_if(indexes, roll_back_stopped_log);
+      return indexes.empty();
+    }));
+    cluster.run_for(5s);
+    const auto reader =
+        cluster.run(nbd::NbdClient::connect(cluster.get_driver(), "node1:10809", "a"), 1min);
+    return reader.ok() ? cluster.check_blocks(**reader, 2) : Status();
+  });
+}
+
+TEST(EtcdRecoveryTest, NodesOnTheFormerEtcdAcknowledgeNothing) {
+  RecoveryCluster cluster;
+  ASSERT_OK(cluster.write_block(*cluster.connect_to_disk("a").value(), 0));
+  cluster.run_for(30s);
+  const simulator::RevisionedStore former_store = cluster.get_etcd().get_store();
+  cluster.get_etcd().lose_data();
+  for (const size_t index : {0, 1}) cluster.get_host(index).cut_power();
+  ASSERT_OK(cluster.run(cluster.recover_etcd(cluster.get_host(2))));
+  cluster.run_for(10s);
+  const auto client = cluster.connect_to_disk("a").value();
+  ASSERT_OK(cluster.write_block(*client, 1));
+  cluster.get_etcd().restore_lost_data(meta::RecoveryCount{}, former_store);
+  for (const size_t index : {0, 1}) {
+    cluster.hide_recoveries(cluster.get_host(index));
+    cluster.start_node_if_stopped(cluster.get_host(index));
+  }
+  cluster.run_for(30s);
+  EXPECT_FALSE(
+      cluster.run(nbd::NbdClient::connect(cluster.get_driver(), "node1:10809", "a"), 30s).ok());
+  ASSERT_OK(cluster.write_block(*client, 2));
+  EXPECT_OK(cluster.check_blocks(*client, 3));
+}
+
+TEST(EtcdRecoveryTest, RefusedSnapshotIsRecoveredInPlace) {
+  RecoveryCluster cluster;
+  const simulator::RevisionedStore snapshot = cluster.get_etcd().get_store();
+  ASSERT_OK(cluster.create_disk("b"));
+  const auto client = cluster.connect_to_disk("b").value();
+  ASSERT_OK(cluster.write_block(*client, 0));
+  cluster.run_for(30s);
+  cluster.get_etcd().restore_snapshot(snapshot);
+  cluster.restart_all_nodes();
+  cluster.run_for(10s);
+  ASSERT_OK(cluster.run(cluster.recover_etcd(cluster.get_host(0))));
+  EXPECT_OK(cluster.check_blocks(*client, 1));
+}
+
+}  // namespace
+}  // namespace varve
