@@ -8,14 +8,17 @@ from pathlib import Path
 
 # Fields of /sys/dev/block/MAJOR:MINOR/stat.
 DEVICE_FIELD_INDEXES = {"device_reads": 0, "device_writes": 4, "device_flushes": 15}
+# The last count of each thread, so that the sum does not fall when a thread ends.
+WAKEUP_COUNTS_BY_PID: dict[int, dict[Path, int]] = {}
 
 
 def count_wakeups(pid: int) -> int:
-    count = 0
+    counts = WAKEUP_COUNTS_BY_PID.setdefault(pid, {})
     for path in Path(f"/proc/{pid}/task").glob("*/status"):
         with suppress(FileNotFoundError, ProcessLookupError):  # The thread has ended.
-            count += int(re.findall(r"(?m)^voluntary_ctxt_switches:\s*(\d+)", path.read_text())[0])
-    return count
+            counts[path] = int(
+                re.findall(r"(?m)^voluntary_ctxt_switches:\s*(\d+)", path.read_text())[0])
+    return sum(counts.values())
 
 
 def count_read_bytes(pid: int) -> int:

@@ -36,6 +36,10 @@ class Scenario:
     # Whether history expires, so that the run compares a young period with an aged one.
     is_aged: bool = False
 
+    @property
+    def is_read_only(self) -> bool:
+        return "--read-percent 100" in self.options
+
 
 PRODUCTION = "--workload production --disks 1000 --disk-size 100G --queue-depth 128"
 SMALL_WRITES = ("--workload fleet --disks 1000 --disk-size 100G --queue-depth 128 --images 3 "
@@ -77,6 +81,8 @@ def measure_scenario(cluster: Cluster, arguments: argparse.Namespace, name: str,
                      scenario: Scenario, scratch_directory: Path) -> Metrics:
     if name == "aged-scan":
         return measure_aged_scan(cluster)
+    if scenario.is_read_only:  # The prefill would start collection cycles that outlast it.
+        cluster.restart_with_setting("gc_interval", "0s")
     socket_paths = [cluster.directory / f"{index}.sock" for index in range(scenario.gateway_count)]
     # Both systems get the same load generator. It needs a node's credentials for etcd's metrics.
     client = Cluster(arguments.load_generator or arguments.binary,
