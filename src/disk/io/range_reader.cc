@@ -142,6 +142,16 @@ std::vector<exports::AllocationExtent> align_extents(
   return aligned_extents;
 }
 
+exports::AllocationExtent merge_short_holes(std::span<const exports::AllocationExtent> extents,
+                                            uint64_t min_hole_length) {
+  exports::AllocationExtent merged = extents.front();
+  for (size_t index = 1; !merged.is_zero && index + 1 < extents.size(); index += 2) {
+    if (extents[index].length >= min_hole_length) break;
+    merged.length += extents[index].length + extents[index + 1].length;
+  }
+  return merged;
+}
+
 Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,
                             ByteRange range) {
   VARVE_CO_ASSIGN_OR_RETURN(

@@ -24,6 +24,11 @@ Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
 std::vector<exports::AllocationExtent> align_extents(
     std::span<const exports::AllocationExtent> extents, uint64_t request_length);
 
+// Returns the first of extents. If it is data, it also covers the later data up to the first hole
+// of min_hole_length or more.
+exports::AllocationExtent merge_short_holes(std::span<const exports::AllocationExtent> extents,
+                                            uint64_t min_hole_length);
+
 Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,
                             ByteRange range);
 

@@ -10,6 +10,12 @@ namespace varve::disk {
 namespace {
 constexpr Duration retry_delay = 100ms;
 constexpr int max_missing_object_count = 10;
+// A hole costs a client that asks for one extent at a time up to five round trips, which take
+// longer than reading this many zeros. It is also the cluster size of qcow2 and of QEMU's backups.
+constexpr uint64_t min_coarse_hole_length = 64 * kibibyte;
+// A client gets exact extents until it has been sent this many short holes, one per request.
+constexpr uint64_t max_exact_short_hole_count = 1024;
+constexpr size_t max_merged_extent_count = 64;
 
 void record_read() {
   Runtime::get_current().get_deferred_input().suspend();
@@ -85,10 +91,17 @@ std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32
 
 Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allocation(
     uint64_t offset, uint64_t length, size_t max_extent_count) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto extents,
-                            co_await retry_request(&ReadingAttachment::try_get_allocation, offset,
-                                                   length, max_extent_count));
-  co_return align_extents(extents, length);
+  const bool is_coarse = max_extent_count == 1 && short_hole_count_ >= max_exact_short_hole_count;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto extents, co_await retry_request(&ReadingAttachment::try_get_allocation, offset, length,
+                                           is_coarse ? max_merged_extent_count : max_extent_count));
+  extents = align_extents(extents, length);
+  if (is_coarse) co_return std::vector{merge_short_holes(extents, min_coarse_hole_length)};
+  const auto& [first_length, is_hole] = extents.front();
+  if (max_extent_count == 1 && is_hole && first_length < std::min(length, min_coarse_hole_length)) {
+    ++short_hole_count_;
+  }
+  co_return extents;
 }
 
 Task<Status> ReadingAttachment::prefetch(uint64_t offset, uint64_t length) {

@@ -12,6 +12,7 @@ class ReadingAttachment : public exports::Attachment {
   // Serves only ranges of an immutable state within one block; longer ones amortize the coroutines
   // of read.
   std::optional<Buffer> try_read_cached(uint64_t offset, uint32_t length) final;
+  // A client that walks a fragmented disk one extent at a time soon gets short holes as data.
   Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(
       uint64_t offset, uint64_t length, size_t max_extent_count) final;
   Task<Status> prefetch(uint64_t offset, uint64_t length) final;
@@ -46,6 +47,7 @@ class ReadingAttachment : public exports::Attachment {
 
   store::ObjectStore& store_;
   exports::ExportInfo info_;
+  uint64_t short_hole_count_ = 0;  // In the replies to requests for one extent.
   ReadAhead read_ahead_{store_};
 };
 
