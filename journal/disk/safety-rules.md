@@ -8,6 +8,13 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A request to fold a disk is repeated at its next owner after a handover. | `disk.fold_request_follows_handover` | `disk`: `CloneWhoseFoldAHandoverOvertakesHasEveryWrite` | [takeover](decisions/takeover.md) |
 | A handover records no head that a fold has replaced. | `disk.handover_records_current_head` | `disk`: `RecordsTheHeadOfAFoldThatIsBeingCommitted` | [takeover](decisions/takeover.md) |
 | A disk with unfolded references is folded, not handed over. | `disk.handover_excludes_references` | `disk`: `DiskWithReferencesIsFoldedInstead` | [takeover](decisions/takeover.md) |
+| A large write is logged only once all its fragments are durable. | `stripe.write_awaits_every_fragment` | `disk`: `EntryWaitsForEveryFragment` | [payload-stripes](decisions/payload-stripes.md) |
+| A cycle keeps or replaces an unfolded stripe. | `disk.mark_references_of_live_streams` | `disk`: `CycleKeepsTheStripeOfALiveStream` | [payload-stripes](decisions/payload-stripes.md) |
+| | `disk.mark_references_of_fenced_streams` | `disk`: `CycleKeepsTheStripeOfAFencedStream` | [payload-stripes](decisions/payload-stripes.md) |
+| | `disk.reference_needs_current_epoch` | `disk`: `StripeThatACycleHasOvertakenIsNotLogged` | [payload-stripes](decisions/payload-stripes.md) |
+| The health counts an unfolded stripe that may lack a fragment. | `disk.unconfirmed_references_are_degraded` | `disk`: `EntryIsDegradedFromARollbackUntilItsFold` | [payload-stripes](decisions/payload-stripes.md) |
+| A fold probes every member before it relies on an unfolded stripe. | `stripe.put_probes_every_fragment` | `disk`: `FoldReplacesAStripeOfWhichAMemberHasLostItsFragment` | [payload-stripes](decisions/payload-stripes.md) |
+| A fold discards no stripe that may have a locator. | `disk.discard_needs_private_stripe` | `disk`: `FoldDiscardsNoStripeThatACycleHasPublished` | [payload-stripes](decisions/payload-stripes.md) |
 | A held disk accepts no write, under any owner. | `disk.hold_blocks_writes` | `disk`: `HeldDiskAcceptsNoWrite` | [atomic-operations](decisions/atomic-operations.md) |
 | Whoever finds a hold waits for the operation's decision. | `disk.reader_waits_for_decision` | `disk`: `ClientOfAHeldDiskWaitsForTheDecision` | [atomic-operations](decisions/atomic-operations.md) |
 | After the timeout, the operation is aborted before a hold ends. | `disk.abort_precedes_release` | `disk`: `OwnerAbortsBeforeItGivesUpOnADelayedDecision` | [atomic-operations](decisions/atomic-operations.md) |

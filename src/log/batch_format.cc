@@ -61,6 +61,7 @@ ChecksumKey get_checksum_key(ByteSpan bytes) {
 
 EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKey key) {
   const uint8_t flags = (header.has_reference ? EntryRecord::reference_flag : 0) |
+                        (header.has_locators ? EntryRecord::locators_flag : 0) |
                         (header.has_floor ? EntryRecord::floor_flag : 0) |
                         (key != no_checksum_key ? EntryRecord::keyed_checksum_flag : 0);
   const bool is_compressed = !header.has_reference && payload.size() < header.length;
@@ -95,6 +96,7 @@ EntryHeader decode_entry(const EntryRecord& record) {
           .offset = record.offset,
           .length = record.length,
           .has_reference = (record.flags & EntryRecord::reference_flag) != 0,
+          .has_locators = (record.flags & EntryRecord::locators_flag) != 0,
           .has_floor = (record.flags & EntryRecord::floor_flag) != 0};
 }
 

@@ -39,6 +39,7 @@ struct EntryRecord {
   static constexpr uint8_t reference_flag = 1;
   static constexpr uint8_t keyed_checksum_flag = 2;
   static constexpr uint8_t floor_flag = 8;
+  static constexpr uint8_t locators_flag = 16;
   // The record is no entry. Its offset is the joined_attachment_id of the record before it.
   static constexpr uint8_t join_flag = 4;
 
@@ -59,7 +60,8 @@ struct EntryRecord {
   uint32_t get_payload_size() const {
     if (operation != Operation::write) return 0;
     if (compressed_unit_count != 0) return compressed_unit_count * compressed_size_unit;
-    return (flags & reference_flag) != 0 ? get_reference_size(length) : length;
+    if ((flags & reference_flag) == 0) return length;
+    return get_reference_size(length, (flags & locators_flag) != 0);
   }
 };
 static_assert(sizeof(EntryRecord) == 64 && PlainData<EntryRecord>);

@@ -8,7 +8,9 @@
 namespace varve::log {
 
 // The size of the payload that names length bytes of blocks that are already in the block store.
-constexpr uint32_t get_reference_size(uint32_t length) { return 16 + length / block_size * 32; }
+constexpr uint32_t get_reference_size(uint32_t length, bool has_locators = false) {
+  return 16 + length / block_size * (has_locators ? 48 : 32);
+}
 
 // Describes one write, trim or write-zeroes request. Only a write has a payload: length bytes or,
 // with has_reference, a reference to them, which the log does not interpret.
@@ -26,7 +28,8 @@ struct EntryHeader {
   uint64_t offset = 0;
   uint32_t length = 0;
   bool has_reference = false;
-  bool has_floor = false;  // timestamp respects the floor of the client. Only from version 3 on.
+  bool has_locators = false;  // The reference also names stripes. Only from version 3 on.
+  bool has_floor = false;     // timestamp respects the floor of the client. Only from version 3 on.
 };
 
 // A synchronous entry's client waits for it before it proceeds. An asynchronous entry may wait for

@@ -46,6 +46,8 @@ struct ScannedBlocks {
   std::shared_ptr<void> reservation;  // Accounts for their memory.
 };
 
+class PayloadStripes;
+
 // The content-addressed store, as one event loop sees it. Requests from concurrent calls are
 // batched per node. Thread: owned by one event loop.
 class ObjectStore {
@@ -59,6 +61,8 @@ class ObjectStore {
                            GcEpoch gc_epoch, Priority priority) = 0;
   // Like put, without the contents: returns kNotFound unless three nodes hold each object.
   virtual Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) = 0;
+  // Null in a store that has no nodes.
+  virtual PayloadStripes* get_payload_stripes() { return nullptr; }
   // Read it before the first put or retain of some work.
   virtual PutSession get_put_session() const = 0;
   // Records in etcd how far each node had written at its responses to this client, waiting through

@@ -11,7 +11,7 @@ from nbd_client import TRIM, NbdClient, NbdError, read_export
 SIZE = 32 * MEBIBYTE
 
 
-def write_disk(cluster, name, contents):
+def write_disk(cluster, name, contents, is_duplicate=False):
     """Returns the growth of the stored bytes, as a multiple of the contents."""
     initial_bytes = cluster.get_status()["stored_bytes"]
     cluster.create_disk(name, len(contents))
@@ -19,7 +19,15 @@ def write_disk(cluster, name, contents):
         for offset in range(0, len(contents), MEBIBYTE):
             client.write(offset, contents[offset:offset + MEBIBYTE])
         cluster.run("disk", "log", name)  # Forces a fold.
-    return (cluster.get_status()["stored_bytes"] - initial_bytes) / len(contents)
+
+    def compute_growth():
+        return (cluster.get_status()["stored_bytes"] - initial_bytes) / len(contents)
+
+    if is_duplicate:
+        wait_until(lambda: compute_growth() < 0.2 or
+                   cluster.sum_metric("varve_store_late_requests_total") > 0,
+                   "the space of the discarded stripes was freed")
+    return compute_growth()
 
 
 def switch_layout(cluster, flag):
@@ -45,7 +53,7 @@ def try_measure_layouts():
         for flag, disks in phases:
             switch_layout(cluster, flag)
             for name, contents in disks.items():
-                growths[name] = write_disk(cluster, name, contents)
+                growths[name] = write_disk(cluster, name, contents, name.endswith("-again"))
             hedged_count += cluster.sum_metric("varve_store_late_requests_total")
         assert read_export(cluster.nodes[2].address, "replicated-again") == replicated
         assert read_export(cluster.nodes[2].address, "striped-again") == striped

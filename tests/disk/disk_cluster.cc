@@ -15,12 +15,14 @@ DiskServerOptions DiskCluster::get_small_options() {
           .history = {.max_overlay_update_count = 16, .max_overlay_chunk_count = 3}};
 }
 
-DiskCluster::DiskCluster(uint64_t seed, DiskServerOptions options, uint64_t cache_bytes)
+DiskCluster::DiskCluster(uint64_t seed, DiskServerOptions options, uint64_t cache_bytes,
+                         store::BlockLayout layout)
     : SimulatedCluster(seed, node_count, [this](SimulatedNode& node) { return start_roles(node); }),
       options_(options),
       cache_bytes_(cache_bytes) {
   EXPECT_OK(run(start_stopped_nodes()));
-  EXPECT_OK(run_admin(store::update_partition_table(get_node(node_count - 1).get_context())));
+  EXPECT_OK(
+      run_admin(store::update_partition_table(get_node(node_count - 1).get_context(), layout)));
   run_for(1s);
 }
 

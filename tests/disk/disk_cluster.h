@@ -2,6 +2,7 @@
 
 #include "disk/service/disk_service.h"
 #include "gc/gc_coordinator.h"
+#include "store/placement/partition_table.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -24,7 +25,8 @@ class DiskCluster : public SimulatedCluster {
   static DiskServerOptions get_small_options();
 
   explicit DiskCluster(uint64_t seed = 1, DiskServerOptions options = {},
-                       uint64_t cache_bytes = mebibyte);
+                       uint64_t cache_bytes = mebibyte,
+                       store::BlockLayout layout = store::BlockLayout::replicas);
 
   DiskService& get_service(size_t node_index) { return *services_.at(node_index); }
   store::ObjectStore& get_store(size_t node_index) { return *stores_.at(node_index); }

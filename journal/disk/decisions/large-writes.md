@@ -2,6 +2,8 @@
 
 Date: 2027-01-08. Commit: da79101. Status: current.
 
+With stripes, [the fragments are now the payload](payload-stripes.md). The rules below still apply, and so does the put by hash with three copies.
+
 **Problem.** A payload is written six times, three in the log and three in the store, so a device that
 writes 2.4 GB/s durably allows 400 MB/s of sequential writes. The target is 1,000 MB/s.
 

@@ -11,33 +11,39 @@ namespace {
 
 constexpr size_t hashes_per_step = 1024;
 
-struct EncodedSlice {
-  std::vector<store::EncodedObject> objects;
-  std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
-};
-
 void prefetch_bytes(ByteSpan bytes) {
   constexpr size_t cache_line_size = 64;
   for (size_t offset = 0; offset < bytes.size(); offset += cache_line_size)
     __builtin_prefetch(&bytes[offset]);
 }
 
-// A group fills the lanes of the hash function, and is still in the processor's cache by then.
-EncodedSlice encode_slice(std::vector<Buffer> blocks,
-                          const std::vector<BlockUploader::BlockPosition>& positions) {
+EncodedBlocks encode_slice(std::vector<Buffer> blocks,
+                           const std::vector<BlockUploader::BlockPosition>& positions) {
   std::vector<size_t> order(blocks.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::sort(order, {}, [&](size_t index) { return positions[index]; });
+  std::vector<Buffer> sorted_blocks;
+  sorted_blocks.reserve(blocks.size());
+  for (const size_t index : order) sorted_blocks.push_back(std::move(blocks[index]));
+  EncodedBlocks encoded = encode_blocks(std::move(sorted_blocks));
+  for (size_t& index : encoded.block_indexes) index = order[index];
+  return encoded;
+}
+
+}  // namespace
+
+// A group fills the lanes of the hash function, and is still in the processor's cache by then.
+EncodedBlocks encode_blocks(std::vector<Buffer> blocks) {
   constexpr size_t group_block_count = 16;
   const Buffer group_space = Buffer::allocate_aligned(group_block_count * block_size);
-  EncodedSlice encoded;
+  EncodedBlocks encoded;
   encoded.objects.reserve(blocks.size());
   std::vector<Buffer> contents;
   std::vector<Buffer> encodings;
   for (size_t index = 0; index < blocks.size(); contents.clear(), encodings.clear()) {
     for (; index < blocks.size() && contents.size() < group_block_count; ++index) {
-      if (index + 1 < blocks.size()) prefetch_bytes(blocks[order[index + 1]]);
-      Buffer block = std::move(blocks[order[index]]);
+      if (index + 1 < blocks.size()) prefetch_bytes(blocks[index + 1]);
+      Buffer block = std::move(blocks[index]);
       Buffer encoding;
       if (block.size() < block_size) {
         encoding =
@@ -48,15 +54,13 @@ EncodedSlice encode_slice(std::vector<Buffer> blocks,
       if (is_all_zero(block)) continue;
       contents.push_back(std::move(block));
       encodings.push_back(std::move(encoding));
-      encoded.block_indexes.push_back(order[index]);
+      encoded.block_indexes.push_back(index);
     }
     std::ranges::move(store::encode_objects(contents, encodings),
                       std::back_inserter(encoded.objects));
   }
   return encoded;
 }
-
-}  // namespace
 
 void BlockUploader::add_block(BlockPosition position, Buffer block, Hash& hash,
                               uint32_t& stored_bytes) {
@@ -94,7 +98,7 @@ Task<Status> BlockUploader::finish() {
 }
 
 Task<> BlockUploader::upload_slice(Slice slice) {
-  EncodedSlice encoded = co_await run_in_worker(
+  EncodedBlocks encoded = co_await run_in_worker(
       [blocks = std::move(slice.blocks), positions = std::move(slice.positions)]() mutable {
         return encode_slice(std::move(blocks), positions);
       });

@@ -8,6 +8,15 @@
 
 namespace varve::disk {
 
+struct EncodedBlocks {
+  std::vector<store::EncodedObject> objects;
+  std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
+};
+
+// Hashes and compresses blocks. One that is shorter than block_size is already compressed.
+// Thread: any.
+EncodedBlocks encode_blocks(std::vector<Buffer> blocks);
+
 // Hashes, compresses and puts the block versions of one fold, in slices that are sorted by disk and
 // address. Worker threads do the computation, so one hot disk can use several cores.
 class BlockUploader {

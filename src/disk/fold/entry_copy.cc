@@ -5,7 +5,6 @@
 
 #include <set>
 
-#include "disk/fold/stored_payload.h"
 #include "disk/fold/unfolded_marking.h"
 #include "log/failure_domains.h"
 #include "log/payload_compression.h"
@@ -73,16 +72,18 @@ Task<Result<EntryCopy>> write_copy(StreamState& stream, OwnedDisk& disk,
 }
 
 // Returns the conditions under which a record may name the stream copy_id in place of the others.
-Task<Result<meta::Transaction>> prepare_transaction(ServerContext& context, const OwnedDisk& disk,
+Task<Result<meta::Transaction>> prepare_transaction(StreamState& stream, const OwnedDisk& disk,
                                                     StreamId copy_id) {
+  ServerContext& context = stream.context;
   // A running cycle does not know the copy, and skips the streams that no record names any more.
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context.meta));
-  std::vector<Hash> hashes;
+  std::vector<UnfoldedEntry> references;
   for (const UnfoldedEntry& entry : disk.unfolded.get_entries()) {
-    if (entry.header.has_reference) append_unmarked_hashes(entry.payload, gc_epoch, hashes);
+    if (entry.header.has_reference) references.push_back(entry);
   }
+  stream.share_stripes();
   VARVE_CO_RETURN_IF_ERROR(
-      co_await retain_referenced_blocks(context.store, std::move(hashes), gc_epoch));
+      co_await mark_references(context.store, std::move(references), gc_epoch));
   // The controller deletes a stream that it has once seen fenced and unnamed.
   VARVE_CO_ASSIGN_OR_RETURN(const auto copy,
                             co_await read_record<log::StreamRecord>(
@@ -99,7 +100,6 @@ Task<Result<meta::Transaction>> prepare_transaction(ServerContext& context, cons
 }  // namespace
 
 Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDisk> disk) {
-  ServerContext& context = stream.context;
   // An operation may be waiting for a fold, so waiting for it here could last until its timeout.
   const std::optional<Semaphore::Permit> lock = disk->operation_mutex.try_acquire();
   if (!lock || disk->is_closed()) co_return absl::AbortedError("an operation runs on the disk");
@@ -111,7 +111,7 @@ Task<Status> copy_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDis
                             co_await write_copy(stream, *disk, last_sequence));
   const StreamId copy_id = copy.stream_id;
   VARVE_CO_ASSIGN_OR_RETURN(meta::Transaction transaction,
-                            co_await prepare_transaction(context, *disk, copy_id));
+                            co_await prepare_transaction(stream, *disk, copy_id));
 
   DiskRecord record = disk->record.value;
   record.clear_fenced_streams();

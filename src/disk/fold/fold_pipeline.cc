@@ -8,6 +8,7 @@
 #include "disk/fold/entry_copy.h"
 #include "disk/fold/skipped_disks.h"
 #include "disk/fold/stored_payload.h"
+#include "disk/fold/striped_payload.h"
 #include "disk/fold/unconfirmed_references.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/state/attachment_rules.h"
@@ -348,8 +349,19 @@ BlockUploader::Options FoldPipeline::get_uploader_options() {
 
 Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                                          BatchNumber last_batch) {
-  BlockUploader uploader(stream_.context.store, publication.get_writer(), upload_window_,
-                         get_uploader_options());
+  const BlockUploader::Options options = get_uploader_options();
+  // This comes first, because a partial write reads the former version of its block by hash.
+  StripeFold stripes(stream_);
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(folds.size(), max_concurrent_disk_count, [&](size_t index) {
+        return stripes.add_entries(*folds[index].disk, folds[index].last_sequence);
+      }));
+  const PublicationOptions stripe_options{options.get_priority, options.report_progress};
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const size_t lost_block_count,
+      co_await stripes.publish_blocks(publication.get_writer().get_gc_epoch(), stripe_options));
+
+  BlockUploader uploader(stream_.context.store, publication.get_writer(), upload_window_, options);
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
         return convert_entries(folds[index], publication.get_writer(), uploader);
@@ -365,11 +377,13 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
       }));
   meta::Transaction transaction;
   // The holders of a large write cannot report a rollback that preceded its recorded offsets.
-  if (std::ranges::any_of(folds, &DiskFold::lost_block_count) &&
+  if ((lost_block_count > 0 || std::ranges::any_of(folds, &DiskFold::lost_block_count)) &&
       is_rule_enforced("disk.fold_reports_lost_blocks")) {
     transaction.mutations.push_back({meta::lost_block_key, ""});
   }
-  co_return (co_await publication.commit(last_batch, std::move(transaction))).status();
+  VARVE_CO_RETURN_IF_ERROR(co_await publication.commit(last_batch, std::move(transaction)));
+  stripes.discard_unused_stripes();
+  co_return Status();
 }
 
 Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& writer,
@@ -384,7 +398,8 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
-    const auto& [header, payload] = disk.unfolded.get_entry(sequence);
+    const UnfoldedEntry& unfolded = disk.unfolded.get_entry(sequence);
+    const auto& [header, payload] = unfolded;
     if (!is_shared || !has_detached(disk.attachments.get_state(), header.session_id, is_shared)) {
       record_entry(fold.attachments, header, is_shared);
     }
@@ -395,11 +410,11 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
                                 .length = header.length,
                                 .has_floor = header.has_floor};
     if (header.has_reference) {
-      const std::span<const Hash> hashes = get_reference_hashes(payload);
+      const std::span<const Hash> hashes = get_reference_hashes(unfolded);
       entry.block_hashes.assign(hashes.begin(), hashes.end());
       entry.compressed_percent = get_reference_header(payload).compressed_percent;
       writer.add_stored_objects(hashes);
-      append_unconfirmed_hashes(payload, writer, unmarked_hashes);
+      if (!header.has_locators) append_unconfirmed_hashes(unfolded, writer, unmarked_hashes);
     }
     fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload);
     if (get_value(sequence) % 64 == 0) co_await yield_if_due(Priority::fold);

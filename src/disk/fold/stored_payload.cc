@@ -3,6 +3,7 @@
 #include "base/encoding.h"
 #include "base/safety_rule.h"
 #include "disk/fold/block_uploader.h"
+#include "disk/fold/striped_payload.h"
 
 namespace varve::disk {
 
@@ -11,6 +12,8 @@ Task<Result<Buffer>> store_payload(store::ObjectStore& store, Buffer payload, Gc
   // The write is not admitted yet, so its blocks must not take the reserve of folds.
   if (store.awaits_nodes_with_space())
     co_return absl::ResourceExhaustedError("the cluster is full");
+  if (has_payload_stripes(store))
+    co_return co_await write_striped_payload(store, std::move(payload), gc_epoch);
   std::vector<Hash> hashes(payload.size() / block_size);
   uint32_t stored_bytes = 0;
   store::ObjectWriter writer(store, gc_epoch);
@@ -34,24 +37,25 @@ ReferenceHeader get_reference_header(ByteSpan reference) {
   return ByteReader(reference).read<ReferenceHeader>();
 }
 
-std::span<const Hash> get_reference_hashes(ByteSpan reference) {
+std::span<const Hash> get_reference_hashes(const UnfoldedEntry& entry) {
   static_assert(alignof(Hash) == 1);
-  const ByteSpan bytes = reference.subspan(sizeof(ReferenceHeader));
-  return {reinterpret_cast<const Hash*>(bytes.data()), bytes.size() / sizeof(Hash)};
+  return {reinterpret_cast<const Hash*>(entry.payload.data() + sizeof(ReferenceHeader)),
+          entry.header.length / block_size};
 }
 
-void append_unmarked_hashes(ByteSpan reference, GcEpoch gc_epoch, std::vector<Hash>& hashes) {
-  if (get_reference_header(reference).gc_epoch >= gc_epoch) return;
-  std::ranges::remove_copy(get_reference_hashes(reference), std::back_inserter(hashes), Hash{});
+void append_unmarked_hashes(const UnfoldedEntry& entry, GcEpoch gc_epoch,
+                            std::vector<Hash>& hashes) {
+  if (get_reference_header(entry.payload).gc_epoch >= gc_epoch) return;
+  std::ranges::remove_copy(get_reference_hashes(entry), std::back_inserter(hashes), Hash{});
 }
 
-void append_unconfirmed_hashes(ByteSpan reference, const store::ObjectWriter& writer,
+void append_unconfirmed_hashes(const UnfoldedEntry& entry, const store::ObjectWriter& writer,
                                std::vector<Hash>& hashes) {
-  if (get_reference_header(reference).put_session == get_value(writer.get_put_session()) ||
+  if (get_reference_header(entry.payload).put_session == get_value(writer.get_put_session()) ||
       !is_rule_enforced("disk.fold_probes_references_of_other_sessions")) {
-    return append_unmarked_hashes(reference, writer.get_gc_epoch(), hashes);
+    return append_unmarked_hashes(entry, writer.get_gc_epoch(), hashes);
   }
-  std::ranges::remove_copy(get_reference_hashes(reference), std::back_inserter(hashes), Hash{});
+  std::ranges::remove_copy(get_reference_hashes(entry), std::back_inserter(hashes), Hash{});
 }
 
 }  // namespace varve::disk

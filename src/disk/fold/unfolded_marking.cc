@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "disk/catalog/retry.h"
 #include "disk/fold/stored_payload.h"
+#include "disk/fold/striped_payload.h"
 #include "disk/protocol/owner_protocol.h"
 #include "runtime/combinators.h"
 
@@ -20,20 +21,21 @@ Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEp
   VARVE_CO_ASSIGN_OR_RETURN(const auto log, co_await log::RecoveredStream::recover(
                                                 context, stream_id, context.options.stream));
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  std::vector<UnfoldedEntry> references;
   std::vector<log::PayloadLocation> locations;
   for (const auto& [record, revision] : catalog.disks) {
     if (!references_stream(record, stream_id)) continue;
     VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await log->read_entries(DiskId{record.id()}));
     for (const log::RecoveredEntry& entry : entries) {
-      if (entry.header.has_reference) locations.push_back(entry.payload_location);
+      if (!entry.header.has_reference) continue;
+      references.push_back({entry.header, {}});
+      locations.push_back(entry.payload_location);
     }
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const auto references,
-                            co_await log->read_payloads(std::move(locations)));
-  std::vector<Hash> hashes;
-  for (const Buffer& reference : references) append_unmarked_hashes(reference, gc_epoch, hashes);
-  co_return (co_await retain_referenced_blocks(context.store, std::move(hashes), gc_epoch))
-      .status();
+  VARVE_CO_ASSIGN_OR_RETURN(auto payloads, co_await log->read_payloads(std::move(locations)));
+  for (size_t index = 0; index < references.size(); ++index)
+    references[index].payload = std::move(payloads[index]);
+  co_return co_await mark_references(context.store, std::move(references), gc_epoch);
 }
 
 Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
@@ -104,6 +106,22 @@ Task<Result<size_t>> retain_referenced_blocks(store::ObjectStore& store, std::ve
                                            : retry_status;
 }
 
+Task<Status> mark_references(store::ObjectStore& store, std::vector<UnfoldedEntry> entries,
+                             GcEpoch gc_epoch) {
+  std::vector<Hash> hashes;
+  std::vector<UnfoldedEntry> striped_entries;
+  for (UnfoldedEntry& entry : entries) {
+    if (!entry.header.has_locators) {
+      append_unmarked_hashes(entry, gc_epoch, hashes);
+    } else if (get_reference_header(entry.payload).gc_epoch < gc_epoch) {
+      striped_entries.push_back(std::move(entry));
+    }
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(store, std::move(striped_entries), gc_epoch));
+  if (hashes.empty()) co_return Status();
+  co_return (co_await retain_referenced_blocks(store, std::move(hashes), gc_epoch)).status();
+}
+
 Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch, StreamId stream_id) {
   co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool /*is_retry*/) {
     return try_mark_stream(context, stream_id, gc_epoch);
@@ -113,19 +131,17 @@ Task<Status> mark_unfolded_blocks(ServerContext& context, GcEpoch gc_epoch, Stre
 Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
   stream.advance_gc_epoch(gc_epoch);
   co_await retain_unpublished_objects(stream, gc_epoch);
-  std::vector<Hash> hashes;
+  if (!is_rule_enforced("disk.mark_references_of_live_streams")) co_return Status();
+  std::vector<UnfoldedEntry> references;
   for (const auto& [disk_id, disk] : stream.disks) {
     // Recovered entries are marked with the fenced stream that holds them.
     for (const UnfoldedEntry& entry : disk->unfolded.get_entries()) {
-      if (entry.header.has_reference && entry.header.disk_epoch == disk->get_epoch()) {
-        append_unmarked_hashes(entry.payload, gc_epoch, hashes);
-      }
+      if (entry.header.has_reference && entry.header.disk_epoch == disk->get_epoch())
+        references.push_back(entry);
     }
   }
-  if (hashes.empty() || !is_rule_enforced("disk.mark_references_of_live_streams"))
-    co_return Status();
-  co_return (co_await retain_referenced_blocks(stream.context.store, std::move(hashes), gc_epoch))
-      .status();
+  stream.share_stripes();
+  co_return co_await mark_references(stream.context.store, std::move(references), gc_epoch);
 }
 
 }  // namespace varve::disk

@@ -19,4 +19,9 @@ Task<Result<size_t>> retain_referenced_blocks(store::ObjectStore& store, std::ve
 // The part of mark_unfolded_blocks that the writer of a live stream performs.
 Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch);
 
+// Marks the blocks of those entries that were put before gc_epoch, and publishes the striped ones.
+// Each of entries has a reference, which is loaded.
+Task<Status> mark_references(store::ObjectStore& store, std::vector<UnfoldedEntry> entries,
+                             GcEpoch gc_epoch);
+
 }  // namespace varve::disk

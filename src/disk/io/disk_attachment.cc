@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/fold/stored_payload.h"
+#include "disk/fold/striped_payload.h"
 #include "disk/io/client_confirmation.h"
 #include "disk/io/owner_floor.h"
 #include "disk/io/reading_attachment.h"
@@ -95,6 +96,8 @@ class DiskAttachment final : public ReadingAttachment {
     streamed_bytes_ = std::min(streamed_bytes_ + length, 4 * options.min_streamed_bytes);
     // In the log, so large a write would delay every other disk of the stream.
     const bool is_oversized = length >= options.max_disk_in_flight_bytes;
+    if (has_payload_stripes(get_store()) && !stream_.admission.has_space_for_stripes(length))
+      return false;
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
            stream_.context.runtime.get_monotonic_time() >= stream_.next_stored_write_time &&
            !get_store().is_full() && !disk_.attachments.is_fenced(rank_);
@@ -143,11 +146,16 @@ class DiskAttachment final : public ReadingAttachment {
         .offset = request.offset,
         .length = request.length,
         .has_reference = has_reference,
+        .has_locators =
+            has_reference && request.reference.size() > log::get_reference_size(request.length),
         .has_floor =
             has_floor_ && stream_.context.membership.has_version(meta::ClusterVersion::v3)};
-    return last_sequence_ = local_.stream->append_entry(
-               disk_, header, has_reference ? request.reference : request.payload,
-               classify_write(request));
+    last_sequence_ = local_.stream->append_entry(
+        disk_, header, has_reference ? request.reference : request.payload,
+        classify_write(request));
+    if (header.has_locators)
+      collect_stripe_ids(disk_.unfolded.get_entry(last_sequence_), stream_.private_stripe_ids);
+    return last_sequence_;
   }
 
   bool do_writes_wait() const override {

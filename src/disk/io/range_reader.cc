@@ -1,6 +1,7 @@
 #include "disk/io/range_reader.h"
 
 #include "base/encoding.h"
+#include "disk/fold/striped_payload.h"
 
 namespace varve::disk {
 
@@ -58,6 +59,9 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
     VARVE_CO_ASSIGN_OR_RETURN(references, co_await block_map.get_references(
                                               range.get_first_block(), range.get_block_count()));
   }
+  // This follows the look-up, which must see the map that patches were taken against.
+  if (std::ranges::any_of(patches, has_locators))
+    VARVE_CO_RETURN_IF_ERROR(co_await load_striped_patches(store, patches));
   if (!patches.empty()) references = list_needed_blocks(range, references, patches);
   const std::vector<Hash>& hashes = references.hashes;
   std::vector<Buffer> blocks;

@@ -25,6 +25,12 @@ class AdmissionController {
   Task<> admit_write(OwnedDisk& disk, uint64_t payload_size);
   // False if the store is too full for a request that has been admitted.
   bool has_space_for(Operation operation, ByteRange range = {}) const;
+  // False if the store might not fit a second copy of the unfolded payload stripes, which their
+  // fold may need, once payload_size more bytes are in such stripes.
+  bool has_space_for_stripes(uint64_t payload_size) const {
+    return Backlog::striped_bytes_divisor * backlog_.get_total_bytes() + payload_size <=
+           estimate_thread_headroom();
+  }
   // Adds the cost of the blocks that range covers in part, which the fold must read.
   void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
 

@@ -6,6 +6,7 @@ namespace varve::disk {
 
 uint64_t Backlog::compute_entry_bytes(const log::EntryHeader& entry) {
   const auto range = ByteRange::from_length(entry.offset, entry.length);
+  if (entry.has_locators) return entry_overhead_bytes + range.size() / striped_bytes_divisor;
   // A reference needs memory only for its hashes, in the log entry and in the history.
   if (entry.has_reference) return entry_overhead_bytes * (1 + range.get_block_count());
   const uint64_t block_count = entry.operation == Operation::write

@@ -36,6 +36,9 @@ struct FoldCut {
 class Backlog {
  public:
   static constexpr uint64_t entry_overhead_bytes = 256;
+  // A write in payload stripes takes little memory, but its fold has a look-up and a locator to
+  // send for each block, and may have to put it again. So this fraction of its length counts.
+  static constexpr uint64_t striped_bytes_divisor = 4;
 
   static uint64_t compute_entry_bytes(const log::EntryHeader& entry);
 

@@ -3,6 +3,7 @@
 #include "disk/state/admission_controller.h"
 #include "disk/state/backlog.h"
 #include "disk/state/server_context.h"
+#include "store/record_key.h"
 
 namespace varve::disk {
 
@@ -27,12 +28,21 @@ struct StreamState {
     return object_writer;
   }
 
+  // Call it before anything but a fold can publish an unfolded entry.
+  void share_stripes() {
+    private_stripe_ids.clear();
+    folding_stripe_ids.clear();
+  }
+
   ServerContext& context;
   std::unique_ptr<log::StreamWriter> writer;
   // Until then large writes go through the log, because a put has failed.
   MonotonicTime next_stored_write_time = MonotonicTime::min();
   // The stream logs references only to blocks that were put under this epoch; none while unknown.
   std::optional<GcEpoch> gc_epoch;
+  // The payload stripes of which nobody can have sent a locator, and those of which only the
+  // running fold can. A fold may discard only the latter.
+  std::set<store::StripeId> private_stripe_ids, folding_stripe_ids;
   // Of the folds and merges that are not published, and the last cycle that has retained them.
   std::vector<std::weak_ptr<store::ObjectWriter>> object_writers;
   GcEpoch retained_epoch{};

@@ -118,6 +118,10 @@ std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range) {
       const uint32_t skipped_bytes = patch.range.begin - entry.header.offset;
       patch.bytes = entry.payload.slice(log::get_reference_size(skipped_bytes),
                                         patch.range.get_block_count() * sizeof(Hash));
+      if (!entry.header.has_locators) continue;
+      patch.locators = entry.payload.slice(log::get_reference_size(entry.header.length) +
+                                               skipped_bytes / block_size * sizeof(PackedLocator),
+                                           patch.range.get_block_count() * sizeof(PackedLocator));
     } else {
       patch.bytes = reader.copy_range(entry, patch.range);
     }

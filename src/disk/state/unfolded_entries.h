@@ -20,6 +20,9 @@ struct UnfoldedEntry {
   bool lacks_payload() const { return header.operation == Operation::write && payload.empty(); }
 };
 
+// The second half of a locator's key. In a reference, one per block follows the hashes.
+using PackedLocator = std::array<std::byte, 16>;
+
 // The part of an entry that no later visible entry has overwritten.
 struct Patch {
   ByteRange range;
@@ -29,6 +32,7 @@ struct Patch {
   // The contents or, with has_hashes, the hashes of the blocks that range touches. Empty if
   // is_zero, or if the entry lacks its payload.
   Buffer bytes;
+  Buffer locators;  // Of the same blocks as the hashes, if the entry has any.
 };
 
 // The entries of one disk that follow its head, and an index of them by address.

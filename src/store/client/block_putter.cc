@@ -1,5 +1,8 @@
 #include "store/client/block_putter.h"
 
+#include <absl/container/flat_hash_map.h>
+
+#include <numeric>
 #include <ranges>
 
 #include "base/safety_rule.h"
@@ -15,6 +18,48 @@ constexpr size_t max_probed_locator_count = 3;
 constexpr Duration min_claim_poll_interval = 2ms;
 constexpr size_t cache_prefetch_distance = 16;
 constexpr size_t blocks_per_claim_wait = 4096;
+
+// Consecutive blocks mostly share their stripe, so this remembers the last answer.
+class StripeFilter {
+ public:
+  explicit StripeFilter(const std::set<StripeId>& ids) : ids_(ids) {}
+
+  bool operator()(const FragmentRange& locator) {
+    const StripeId id = locator.fragment_id.stripe_id;
+    if (std::exchange(last_id_, id) != id) is_contained_ = ids_.contains(id);
+    return is_contained_;
+  }
+
+ private:
+  const std::set<StripeId>& ids_;
+  std::optional<StripeId> last_id_;
+  bool is_contained_ = false;
+};
+
+// Adds the stripes of consecutive blocks to a set, and searches it once for each run.
+class StripeInserter {
+ public:
+  explicit StripeInserter(std::set<StripeId>& ids) : ids_(ids) {}
+
+  void operator()(StripeId id) {
+    if (std::exchange(last_id_, id) != id) ids_.insert(id);
+  }
+
+ private:
+  std::set<StripeId>& ids_;
+  std::optional<StripeId> last_id_;
+};
+
+const FragmentRange* get_source(std::span<const FragmentRange> sources, size_t index) {
+  return sources.empty() ? nullptr : &sources[index];
+}
+
+// True if the block has, or is about to get, a copy other than source, which may be null.
+bool is_stored_elsewhere(const FragmentClient::KnownCopies& copies,
+                         const std::optional<FragmentRange>& locator, const FragmentRange* source) {
+  return copies.has_object || copies.is_claimed ||
+         (locator && (source == nullptr || *locator != *source));
+}
 
 // Omits the stripes of which a writable member lacks its fragment. Unlike a probe, it marks none.
 Task<std::set<StripeId>> omit_incomplete_stripes(FragmentClient& fragments,
@@ -62,20 +107,73 @@ BlockPutter::BlockPutter(meta::NodeContext context, PlacementView& placement, St
       writer_(context, placement, peers, options) {}
 
 Task<Status> BlockPutter::put_blocks(Request request, std::vector<EncodedObject> blocks) {
+  Put put{std::move(request), std::move(blocks)};
+  co_return co_await run_put(put);
+}
+
+BlockPutter::Put BlockPutter::create_publication(Request request,
+                                                 std::span<const ManifestEntry> blocks,
+                                                 Loader load_blocks, bool keeps_duplicates) {
+  Put put{.request = std::move(request),
+          .blocks = {},
+          .load_blocks = std::move(load_blocks),
+          .keeps_duplicates = keeps_duplicates};
+  put.blocks.reserve(blocks.size());
+  put.sources.reserve(blocks.size());
+  absl::flat_hash_map<Hash, StripeId> first_ids(blocks.size());
+  std::set<StripeId> repeating_ids;
+  StripeInserter add_stripe(put.publication.unused_ids);
+  for (const auto& [hash, locator] : blocks) {
+    const StripeId id = locator.fragment_id.stripe_id;
+    add_stripe(id);
+    if (const auto [first, is_new] = first_ids.try_emplace(hash, id); !is_new) {
+      if (first->second != id && !keeps_duplicates) repeating_ids.insert(id);
+      continue;
+    }
+    put.blocks.push_back({hash, {}, block_size});
+    put.sources.push_back(locator);
+  }
+  std::ranges::set_difference(put.publication.unused_ids, repeating_ids,
+                              std::inserter(put.candidate_ids, put.candidate_ids.end()));
+  return put;
+}
+
+Task<Result<BlockPutter::Publication>> BlockPutter::publish_blocks(
+    Request request, std::span<const ManifestEntry> blocks, Loader load_blocks) {
+  Put put = create_publication(request, blocks, load_blocks, /*keeps_duplicates=*/false);
+  const Status status = co_await run_put(put);
+  if (status.ok()) co_return std::move(put.publication);
+  if (!absl::IsResourceExhausted(status)) co_return status;
+  // The writes are acknowledged, and a cycle waits for them, so they must fit into a full store.
+  request.object_class = ObjectClass::metadata;
+  put = create_publication(request, blocks, load_blocks, /*keeps_duplicates=*/true);
+  VARVE_CO_RETURN_IF_ERROR(co_await run_put(put));
+  co_return Publication{.unused_ids = {}, .lost_block_count = put.publication.lost_block_count};
+}
+
+Task<Status> BlockPutter::run_put(Put& put) {
   const MonotonicTime start_time = runtime_.get_monotonic_time();
   // A concurrent put of the same blocks probably has a similar size.
   const Duration max_claim_wait =
-      options_.max_claim_wait * (1 + blocks.size() / blocks_per_claim_wait);
+      put.keeps_duplicates ? Duration()
+                           : options_.max_claim_wait *
+                                 static_cast<int>(1 + put.blocks.size() / blocks_per_claim_wait);
   for (size_t unconfirmed_count = 0; unconfirmed_count < max_unconfirmed_attempt_count;) {
     const Duration elapsed = runtime_.get_monotonic_time() - start_time;
     VARVE_CO_ASSIGN_OR_RETURN(const bool is_unconfirmed,
-                              co_await try_put_blocks(request, blocks, elapsed < max_claim_wait));
-    if (blocks.empty()) co_return Status();
+                              co_await try_put_blocks(put, elapsed < max_claim_wait));
+    if (put.blocks.empty()) co_return Status();
     unconfirmed_count += is_unconfirmed ? 1 : 0;
     co_await sleep_for(min_claim_poll_interval + std::min(elapsed, options_.max_claim_wait) / 4);
     co_await placement_.wait_for_newest_table();
   }
-  co_return co_await replicate_(request, std::move(blocks));
+  std::vector<size_t> indexes(put.blocks.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  VARVE_CO_RETURN_IF_ERROR(co_await load_missing_blocks(put, indexes));
+  std::vector<EncodedObject> objects;
+  objects.reserve(indexes.size());
+  for (const size_t index : indexes) objects.push_back(std::move(put.blocks[index]));
+  co_return co_await replicate_(put.request, std::move(objects));
 }
 
 // Three copies of its survivors can take more space than a stripe frees, and they stay live. They
@@ -88,57 +186,114 @@ bool BlockPutter::needs_stripes(const Request& request) const {
          !list_usable_groups(*placement_.get_table(), ids).empty();
 }
 
-Task<Result<bool>> BlockPutter::try_put_blocks(const Request& request,
-                                               std::vector<EncodedObject>& blocks,
-                                               bool respects_claims) {
+Task<Result<bool>> BlockPutter::try_put_blocks(Put& put, bool respects_claims) {
+  const Request& request = put.request;
+  std::vector<EncodedObject>& blocks = put.blocks;
   const std::vector<Hash> hashes = collect_hashes(blocks);
   auto copies = co_await fragments_.find_copies(
       request, respects_claims ? find_or_claim_copies_method : find_copies_method, hashes);
   const RestartDetector restarts(peers_, *placement_.get_table());
   Locators locators = co_await select_locators(request, hashes, copies);
-
-  std::vector<size_t> new_indexes;
-  std::vector<EncodedObject> new_blocks;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    if (locators[index] || copies[index].has_object || copies[index].is_claimed) {
+    if (is_stored_elsewhere(copies[index], locators[index], get_source(put.sources, index)))
       duplicates_.insert(hashes[index]);
-      continue;
-    }
-    if (blocks[index].size != block_size) continue;
-    new_indexes.push_back(index);
-    new_blocks.push_back(blocks[index]);
   }
-  const size_t min_block_count = needs_stripes(request) ? 1 : options_.min_stripe_block_count;
-  if (new_blocks.size() >= min_block_count &&
-      placement_.get_table()->layout == BlockLayout::stripes) {
-    const Locators new_locators = co_await writer_.write_blocks(request, new_blocks);
-    if (!std::ranges::all_of(new_locators, &std::optional<FragmentRange>::has_value) &&
-        needs_stripes(request)) {
-      co_return absl::ResourceExhaustedError("the store is full, and no group accepts a stripe");
-    }
-    for (size_t position = 0; position < new_indexes.size(); ++position) {
-      locators[new_indexes[position]] = new_locators[position];
-    }
+  co_await adopt_stripes(put, copies, locators);
+
+  // This attempt sends the bytes of these blocks, in stripes or as copies.
+  std::vector<size_t> sent_indexes;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (!locators[index] && !copies[index].is_claimed) sent_indexes.push_back(index);
   }
+  std::vector<bool> is_finished(blocks.size());
+  for (const size_t index : sent_indexes) is_finished[index] = true;
+  VARVE_CO_RETURN_IF_ERROR(co_await load_missing_blocks(put, sent_indexes));
+  std::vector<size_t> new_indexes;
+  std::ranges::copy_if(sent_indexes, std::back_inserter(new_indexes), [&](size_t index) {
+    return !copies[index].has_object && blocks[index].size == block_size;
+  });
+  VARVE_CO_RETURN_IF_ERROR(co_await write_new_blocks(put, new_indexes, locators));
 
   std::vector<EncodedObject> objects;
-  std::vector<bool> is_replicated(blocks.size());
-  for (size_t index = 0; index < blocks.size(); ++index) {
-    is_replicated[index] = !locators[index] && !copies[index].is_claimed;
-    if (is_replicated[index]) objects.push_back(std::move(blocks[index]));
+  for (const size_t index : sent_indexes) {
+    is_finished[index] = !locators[index];
+    if (!locators[index]) objects.push_back(std::move(blocks[index]));
+  }
+  for (size_t index = 0; index < put.sources.size(); ++index) {
+    const bool continues_stripe = index > 0 && locators[index] && locators[index - 1] &&
+                                  locators[index]->fragment_id == locators[index - 1]->fragment_id;
+    if (locators[index] && !continues_stripe)
+      put.publication.unused_ids.erase(locators[index]->fragment_id.stripe_id);
   }
   VARVE_CO_RETURN_IF_ERROR(
       co_await commit_locators(request, hashes, locators, std::move(objects), restarts));
 
-  std::vector<EncodedObject> remaining_blocks;
+  size_t remaining_count = 0;
   bool is_unconfirmed = false;
   for (size_t index = 0; index < blocks.size(); ++index) {
-    if (is_replicated[index] || locators[index]) continue;
+    if (is_finished[index] || locators[index]) continue;
     is_unconfirmed |= !copies[index].is_claimed;
-    remaining_blocks.push_back(std::move(blocks[index]));
+    if (!put.sources.empty()) put.sources[remaining_count] = put.sources[index];
+    std::swap(blocks[remaining_count++], blocks[index]);
   }
-  blocks = std::move(remaining_blocks);
+  blocks.resize(remaining_count);
+  if (!put.sources.empty()) put.sources.resize(remaining_count);
   co_return is_unconfirmed;
+}
+
+Task<> BlockPutter::adopt_stripes(Put& put, std::span<const KnownCopies> copies,
+                                  Locators& locators) {
+  // A later attempt has only some blocks of a stripe.
+  std::set<StripeId> ids = std::exchange(put.candidate_ids, {});
+  for (size_t index = 0; index < put.sources.size() && !put.keeps_duplicates; ++index) {
+    if (is_stored_elsewhere(copies[index], locators[index], &put.sources[index]))
+      ids.erase(put.sources[index].fragment_id.stripe_id);
+  }
+  if (ids.empty()) co_return;
+  if (is_rule_enforced("stripe.put_probes_every_fragment"))
+    ids = co_await fragments_.probe_stripes(put.request, ids);
+  StripeFilter is_adopted(ids);
+  for (size_t index = 0; index < put.sources.size(); ++index) {
+    if (!locators[index] && is_adopted(put.sources[index])) locators[index] = put.sources[index];
+  }
+}
+
+Task<Status> BlockPutter::load_missing_blocks(Put& put, std::vector<size_t>& indexes) {
+  if (put.sources.empty()) co_return Status();
+  const auto lacks_bytes = [&](size_t index) { return put.blocks[index].bytes.empty(); };
+  std::vector<ManifestEntry> entries;
+  for (const size_t index : indexes) {
+    if (lacks_bytes(index)) entries.push_back({put.blocks[index].hash, put.sources[index]});
+  }
+  if (entries.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await put.load_blocks(std::move(entries)));
+  auto next_object = objects.begin();
+  for (const size_t index : indexes) {
+    if (lacks_bytes(index)) put.blocks[index] = std::move(*next_object++);
+  }
+  put.publication.lost_block_count += std::erase_if(indexes, lacks_bytes);
+  co_return Status();
+}
+
+Task<Status> BlockPutter::write_new_blocks(const Put& put, std::span<const size_t> indexes,
+                                           Locators& locators) {
+  const size_t min_block_count = needs_stripes(put.request) ? 1 : options_.min_stripe_block_count;
+  if (indexes.size() < min_block_count || placement_.get_table()->layout != BlockLayout::stripes)
+    co_return Status();
+  std::vector<EncodedObject> selected_blocks;
+  if (indexes.size() < put.blocks.size()) {
+    selected_blocks.reserve(indexes.size());
+    for (const size_t index : indexes) selected_blocks.push_back(put.blocks[index]);
+  }
+  const Locators new_locators = co_await writer_.write_blocks(
+      put.request, selected_blocks.empty() ? put.blocks : selected_blocks);
+  if (!std::ranges::all_of(new_locators, &std::optional<FragmentRange>::has_value) &&
+      needs_stripes(put.request)) {
+    co_return absl::ResourceExhaustedError("the store is full, and no group accepts a stripe");
+  }
+  for (size_t position = 0; position < indexes.size(); ++position)
+    locators[indexes[position]] = new_locators[position];
+  co_return Status();
 }
 
 Task<Result<std::vector<Hash>>> BlockPutter::retain_blocks(Request request,
@@ -195,13 +350,14 @@ Task<Status> BlockPutter::commit_locators(const Request& request, std::span<cons
                                           Locators& locators, std::vector<EncodedObject> objects,
                                           const RestartDetector& restarts) {
   std::set<StripeId> ids;
+  StripeInserter add_stripe(ids);
   objects.reserve(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (index + cache_prefetch_distance < hashes.size())
       cache_.prefetch(hashes[index + cache_prefetch_distance]);
     const std::optional<FragmentRange>& locator = locators[index];
     if (!locator) continue;
-    ids.insert(locator->fragment_id.stripe_id);
+    add_stripe(locator->fragment_id.stripe_id);
     cache_.insert(hashes[index], *locator);
     objects.push_back(create_record(encode_locator_key(hashes[index], *locator)));
   }
@@ -222,8 +378,9 @@ Task<Status> BlockPutter::commit_locators(const Request& request, std::span<cons
     return restarts.has_member_restarted(placement_.get_table()->groups[id.group_index]) &&
            is_rule_enforced("stripe.put_spans_no_restart");
   });
+  StripeFilter is_confirmed(*confirmed_ids);
   for (std::optional<FragmentRange>& locator : locators) {
-    if (locator && !confirmed_ids->contains(locator->fragment_id.stripe_id)) locator.reset();
+    if (locator && !is_confirmed(*locator)) locator.reset();
   }
   co_return Status();
 }

@@ -2,6 +2,7 @@
 
 #include "store/client/block_putter.h"
 #include "store/client/object_fetcher.h"
+#include "store/client/payload_stripes.h"
 #include "store/client/put_operation.h"
 
 namespace varve::store {
@@ -17,6 +18,7 @@ class StoreClient : public ObjectStore {
                    Priority priority) override;
   // An object that is not on all its owners is read and put again.
   Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override;
+  PayloadStripes* get_payload_stripes() override { return &payload_stripes_; }
   PutSession get_put_session() const override {
     return (delegate_ != nullptr ? delegate_ : this)->offset_recorder_.get_session();
   }
@@ -49,6 +51,7 @@ class StoreClient : public ObjectStore {
   void delegate_puts(StoreClient& delegate, TaskGroup& delegate_tasks) {
     delegate_ = &delegate;
     delegate_tasks_ = &delegate_tasks;
+    payload_stripes_.delegate_writes(delegate.payload_stripes_, delegate_tasks);
   }
 
   // planner belongs to this node's store.
@@ -108,6 +111,7 @@ class StoreClient : public ObjectStore {
                             cache_.get_duplicates(),
                             options_,
                             std::bind_front(&StoreClient::replicate_records, this)};
+  PayloadStripes payload_stripes_{context_, placement_, peers_, *this, block_putter_, options_};
   mutable std::optional<MonotonicTime> space_deadline_;  // Of awaits_nodes_with_space.
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;

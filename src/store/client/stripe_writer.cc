@@ -147,7 +147,9 @@ Task<Status> StripeWriter::put_fragments(Write& write, TableVersion version,
   for (size_t index = 0; index < fragments.size(); ++index) {
     puts.spawn(put_fragment(group.members[index], fragments[index]));
   }
-  while (pending_count > 0 && status.ok()) co_await has_changed.wait();
+  const size_t max_pending_count =
+      is_rule_enforced("stripe.write_awaits_every_fragment") ? 0 : group.code.parity_count;
+  while (pending_count > max_pending_count && status.ok()) co_await has_changed.wait();
   co_return status;
 }
 

@@ -18,6 +18,7 @@ inline constexpr rpc::Method list_fragments_method{0x0326};
 inline constexpr rpc::Method check_locators_method{0x032a};
 inline constexpr rpc::Method apply_drop_lists_method{0x0330};
 inline constexpr rpc::Method drop_locators_method{0x0331};
+inline constexpr rpc::Method discard_fragments_method{0x0332};
 
 // Its key is the hash for an object, a locator key, or zero if another writer has claimed the hash.
 using FoundCopy = PrefixMatch;

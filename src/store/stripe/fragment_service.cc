@@ -40,6 +40,7 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   add_handler(put_fragment_method, &FragmentService::put_fragment, true);
   add_handler(put_unused_fragment_method, &FragmentService::put_fragment, false);
   add_handler(probe_fragments_method, &FragmentService::probe_fragments);
+  add_handler(discard_fragments_method, &FragmentService::discard_fragments);
   add_handler(read_ranges_method, &FragmentService::read_ranges);
   add_handler(list_fragments_method, &FragmentService::list_fragments);
   add_handler(apply_drop_lists_method, &FragmentService::apply_drop_lists);
@@ -157,6 +158,14 @@ FragmentService::Response FragmentService::probe_fragments(Request& request) {
     if (is_retired(keys[index])) is_present[index] = false;
   }
   co_return BufferChain{encode_presence_list(is_present)};
+}
+
+FragmentService::Response FragmentService::discard_fragments(Request& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto keys, parse_fragment_keys(request.payload));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await store_.drop(std::move(keys), store_.get_epoch(), [] { return true; }));
+  if (store_.get_usage().is_nearly_full) store_.request_cleanup();
+  co_return BufferChain();
 }
 
 Task<Result<std::vector<Buffer>>> FragmentService::read_local_ranges(

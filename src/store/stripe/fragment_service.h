@@ -29,6 +29,8 @@ class FragmentService {
   Response put_fragment(bool is_used, Request& request);
   // Marks the fragments, and returns which are present and not retired.
   Response probe_fragments(Request& request);
+  // Drops fragments at the request of their writer, who has never sent a locator of them.
+  Response discard_fragments(Request& request);
   // Returns unverified bytes, or none for an absent fragment.
   Response read_ranges(Request& request);
   // Waits for the sender's table, so that no probe under an older one succeeds afterwards.
