@@ -16,7 +16,8 @@ namespace varve::store {
 inline constexpr size_t max_object_size = mebibyte;
 
 // Metadata (map pages, history chunks, heads) may use the reserve of a full cluster.
-enum class ObjectClass { block, metadata };
+// A moved_block is a block that collection writes anew, without a look-up of duplicates.
+enum class ObjectClass { block, metadata, moved_block };
 
 // An object in the form in which it is sent and stored.
 struct EncodedObject {

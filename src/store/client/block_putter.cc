@@ -106,8 +106,9 @@ BlockPutter::BlockPutter(meta::NodeContext context, PlacementView& placement, St
       fragments_(context, placement, peers),
       writer_(context, placement, peers, options) {}
 
-Task<Status> BlockPutter::put_blocks(Request request, std::vector<EncodedObject> blocks) {
-  Put put{std::move(request), std::move(blocks)};
+Task<Status> BlockPutter::put_blocks(Request request, std::vector<EncodedObject> blocks,
+                                     bool skips_lookup) {
+  Put put{std::move(request), std::move(blocks), skips_lookup};
   co_return co_await run_put(put);
 }
 
@@ -190,8 +191,13 @@ Task<Result<bool>> BlockPutter::try_put_blocks(Put& put, bool respects_claims) {
   const Request& request = put.request;
   std::vector<EncodedObject>& blocks = put.blocks;
   const std::vector<Hash> hashes = collect_hashes(blocks);
-  auto copies = co_await fragments_.find_copies(
-      request, respects_claims ? find_or_claim_copies_method : find_copies_method, hashes);
+  std::vector<KnownCopies> copies;
+  if (put.skips_lookup) {
+    copies.resize(hashes.size());
+  } else {
+    copies = co_await fragments_.find_copies(
+        request, respects_claims ? find_or_claim_copies_method : find_copies_method, hashes);
+  }
   const RestartDetector restarts(peers_, *placement_.get_table());
   Locators locators = co_await select_locators(request, hashes, copies);
   for (size_t index = 0; index < blocks.size(); ++index) {

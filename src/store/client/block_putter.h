@@ -33,7 +33,7 @@ class BlockPutter {
 
   // Writes the new blocks into stripes, in order. Replicates them if they are few, or if no group
   // responds. blocks has no duplicates.
-  Task<Status> put_blocks(Request request, std::vector<EncodedObject> blocks);
+  Task<Status> put_blocks(Request request, std::vector<EncodedObject> blocks, bool skips_lookup);
   // Like put_blocks, for all blocks of some stripes that may have no locators yet. A stripe gets
   // them if it is complete and none of its blocks is stored elsewhere. Otherwise its new blocks are
   // loaded and put again.
@@ -50,6 +50,7 @@ class BlockPutter {
     Request request;
     // Those that are not stored yet. In a publication, their bytes are empty until they are loaded.
     std::vector<EncodedObject> blocks;
+    bool skips_lookup = false;  // Every block counts as new.
 
     // The other members serve only a publication.
     std::vector<FragmentRange> sources{};  // One per block.

@@ -87,6 +87,8 @@ Task<Status> StoreClient::put(std::vector<EncodedObject> objects, ObjectClass ob
 
 Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                                   GcEpoch gc_epoch, Priority priority) {
+  const bool skips_lookup = object_class == ObjectClass::moved_block;
+  if (skips_lookup) object_class = ObjectClass::block;
   const bool may_use_stripes =
       object_class == ObjectClass::block && !placement_.get_table()->groups.empty();
   co_await remove_duplicates(context_.runtime, objects,
@@ -95,7 +97,7 @@ Task<Status> StoreClient::run_put(std::vector<EncodedObject> objects, ObjectClas
   // Compaction may use the reserve too, since it frees more than it takes.
   request.object_class = priority == Priority::compaction ? ObjectClass::metadata : object_class;
   if (!may_use_stripes) co_return co_await replicate_records(request, std::move(objects));
-  co_return co_await block_putter_.put_blocks(request, std::move(objects));
+  co_return co_await block_putter_.put_blocks(request, std::move(objects), skips_lookup);
 }
 
 Task<Status> StoreClient::replicate_records(StorePeers::Request request,
