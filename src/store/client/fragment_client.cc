@@ -1,5 +1,7 @@
 #include "store/client/fragment_client.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
@@ -17,6 +19,25 @@ constexpr size_t max_checked_locator_count = 1024;
 Status create_unavailable_error(const FragmentId& id) {
   return make_error(StatusCode::kUnavailable, "no responsive store node has fragment_key={}",
                     format_hash(encode_fragment_key(id)));
+}
+
+// The hashes for which one writable node is asked.
+struct Lookup {
+  bool is_node_full = false;
+  std::vector<uint32_t> indexes;
+};
+
+// All writers ask the same owner, so that they see each other's claims. A full one lacks the new
+// locators, and the probe of an obsolete one would keep its stripe for another cycle.
+Lookup* select_lookup(absl::flat_hash_map<NodeId, Lookup>& lookups, const PartitionEntry& entry) {
+  Lookup* full_lookup = nullptr;
+  for (const NodeId id : entry.owners) {
+    const auto lookup = lookups.find(id);
+    if (lookup == lookups.end()) continue;
+    if (!lookup->second.is_node_full) return &lookup->second;
+    if (full_lookup == nullptr) full_lookup = &lookup->second;
+  }
+  return full_lookup;
 }
 
 void find_partial_stripes(const StripeGroup& group, InventoryPage& page) {
@@ -73,31 +94,31 @@ Task<std::vector<FragmentClient::KnownCopies>> FragmentClient::find_copies(
   for (size_t next_index = 0; next_index < hashes.size();) {
     const PartitionTable& table = *placement_.get_table();
     request.table_version = table.version;
-    const absl::flat_hash_set<NodeId> writable_ids = peers_.list_writable_nodes();
-    KeysByNode hashes_by_node;
-    std::map<NodeId, std::vector<KnownCopies*>> results_by_node;
+    absl::flat_hash_map<NodeId, Lookup> lookups;
+    for (const NodeId id : peers_.list_writable_nodes())
+      lookups[id].is_node_full = placement_.is_node_full(id);
     for (bool has_full_request = false; next_index < hashes.size() && !has_full_request;
          ++next_index) {
-      const Hash& hash = hashes[next_index];
-      // All writers ask the same owner, so that they see each other's claims. A full one lacks the
-      // new locators, and the probe of an obsolete one would keep its stripe for another cycle.
-      const auto* owner =
-          std::ranges::min_element(table.get_entry(hash).owners, {}, [&](NodeId id) {
-            return std::pair(!writable_ids.contains(id), placement_.is_node_full(id));
-          });
-      if (!writable_ids.contains(*owner)) continue;
-      std::vector<Hash>& node_hashes = hashes_by_node[*owner];
-      node_hashes.push_back(hash);
-      results_by_node[*owner].push_back(&copies[next_index]);
-      has_full_request = node_hashes.size() == max_list_length;
+      Lookup* const lookup = select_lookup(lookups, table.get_entry(hashes[next_index]));
+      if (lookup == nullptr) continue;
+      lookup->indexes.push_back(next_index);
+      has_full_request = lookup->indexes.size() == max_list_length;
+    }
+    KeysByNode hashes_by_node;
+    for (const auto& [id, lookup] : lookups) {
+      if (lookup.indexes.empty()) continue;
+      std::vector<Hash>& node_hashes = hashes_by_node[id];
+      node_hashes.reserve(lookup.indexes.size());
+      for (const uint32_t index : lookup.indexes) node_hashes.push_back(hashes[index]);
     }
     const auto responses = co_await send_keys(request, method, hashes_by_node);
     for (const auto& [id, response] : responses) {
       const auto found_copies = parse_array<FoundCopy>(response.value_or(Buffer()));
       const std::vector<Hash>& node_hashes = hashes_by_node[id];
+      const std::vector<uint32_t>& indexes = lookups[id].indexes;
       for (const auto& [index, key] : found_copies.value_or(std::vector<FoundCopy>())) {
         if (index >= node_hashes.size()) continue;
-        KnownCopies& result = *results_by_node[id][index];
+        KnownCopies& result = copies[indexes[index]];
         if (key.is_zero()) {
           result.is_claimed = true;
         } else if (key == node_hashes[index]) {
@@ -124,6 +145,7 @@ Task<> FragmentClient::check_locators(Request request, std::span<const Hash> has
     std::map<NodeId, std::vector<size_t>> indexes_by_node;
     for (bool has_full_request = false; next_index < copies.size() && !has_full_request;
          ++next_index) {
+      if (copies[next_index].locators.empty()) continue;
       const Hash& hash = hashes[next_index];
       for (const FragmentRange& locator : std::exchange(copies[next_index].locators, {})) {
         const Result<const StripeGroup*> group = table.find_group(locator.fragment_id);

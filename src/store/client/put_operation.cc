@@ -44,6 +44,13 @@ PutOperation::PutOperation(Services services, std::span<const EncodedObject> obj
       unstored_count_(objects.size()),
       dispatch_queue_(objects.size()) {
   std::iota(dispatch_queue_.begin(), dispatch_queue_.end(), 0);
+  absl::flat_hash_map<std::string_view, DomainIndex> domain_indexes;
+  members_.reserve(table_->members.size());
+  for (const auto& [id, record] : table_->members) {
+    member_indexes_[id] = members_.size();
+    const auto domain = domain_indexes.try_emplace(record.failure_domain, domain_indexes.size());
+    members_.push_back({id, &record, domain.first->second});
+  }
 }
 
 Task<Status> PutOperation::run() {
@@ -72,18 +79,19 @@ void PutOperation::dispatch_slice() {
   }
   // In a large cluster, one slice has only a few objects for each node.
   if (!dispatch_queue_.empty()) return;
-  for (auto& [id, destination] : destinations_) send_batch(id, destination);
-  destinations_.clear();
+  for (size_t member_index = 0; member_index < members_.size(); ++member_index) {
+    send_batch(member_index);
+    members_[member_index].preference.reset();
+  }
 }
 
-PutOperation::Destination& PutOperation::get_destination(NodeId id) {
-  const auto [position, is_new] = destinations_.try_emplace(id);
-  if (is_new && services_.placement.is_node_full(id))
-    position->second.preference = Preference::full;
-  if (is_new && !services_.peers.is_writable(id)) {
-    position->second.preference = Preference::unresponsive;
-  }
-  return position->second;
+PutOperation::Preference PutOperation::get_preference(MemberIndex member_index) {
+  Member& member = members_[member_index];
+  if (member.preference) return *member.preference;
+  member.preference = Preference::usable;
+  if (services_.placement.is_node_full(member.id)) member.preference = Preference::full;
+  if (!services_.peers.is_writable(member.id)) member.preference = Preference::unresponsive;
+  return *member.preference;
 }
 
 void PutOperation::add_targets(uint32_t object_index) {
@@ -92,15 +100,15 @@ void PutOperation::add_targets(uint32_t object_index) {
   if (state.is_complete) return;
   if (state.targets.empty()) {
     for (const NodeId owner : table_->get_entry(objects_[object_index].hash).owners) {
-      if (owner != NodeId{} && get_destination(owner).preference == Preference::usable) {
-        add_target(object_index, owner);
-      }
+      const auto member = member_indexes_.find(owner);
+      if (member != member_indexes_.end() && get_preference(member->second) == Preference::usable)
+        add_target(object_index, member->second);
     }
   }
   while (state.stored_count + state.count_targets(TargetState::pending) < copy_count) {
-    const NodeId id = select_fallback_node(object_index);
-    if (id == NodeId{}) break;
-    add_target(object_index, id);
+    const std::optional<MemberIndex> member_index = select_fallback_node(object_index);
+    if (!member_index) break;
+    add_target(object_index, *member_index);
   }
   if (state.targets.size() - state.count_targets(TargetState::failed) >= copy_count) {
     return add_second_domain(object_index);
@@ -111,20 +119,20 @@ void PutOperation::add_targets(uint32_t object_index) {
       table_->members.size(), format_hash(objects_[object_index].hash), node_error_));
 }
 
-const std::string* PutOperation::find_single_domain(
+std::optional<PutOperation::DomainIndex> PutOperation::find_single_domain(
     const ObjectState& object_state, std::initializer_list<TargetState> states) const {
-  const std::string* domain = nullptr;
+  std::optional<DomainIndex> domain;
   for (const Target& target : object_state.targets) {
     if (std::ranges::count(states, target.state) == 0) continue;
-    const std::string& target_domain = table_->members.at(target.node_id).failure_domain;
-    if (domain != nullptr && *domain != target_domain) return nullptr;
-    domain = &target_domain;
+    const DomainIndex target_domain = members_[target.member_index].domain_index;
+    if (domain && *domain != target_domain) return std::nullopt;
+    domain = target_domain;
   }
-  if (domain == nullptr || !is_rule_enforced("store.two_failure_domains")) return nullptr;
-  const bool has_other_domain = std::ranges::any_of(table_->members, [&](const auto& member) {
-    return member.second.failure_domain != *domain && is_node_available(member.first);
+  if (!domain || !is_rule_enforced("store.two_failure_domains")) return std::nullopt;
+  const bool has_other_domain = std::ranges::any_of(members_, [&](const Member& member) {
+    return member.domain_index != *domain && is_node_available(member.id);
   });
-  return has_other_domain ? domain : nullptr;
+  return has_other_domain ? domain : std::nullopt;
 }
 
 bool PutOperation::is_node_available(NodeId id) const {
@@ -142,85 +150,93 @@ bool PutOperation::is_node_available(NodeId id) const {
 
 void PutOperation::add_second_domain(uint32_t object_index) {
   const ObjectState& state = states_[object_index];
-  const std::string* domain =
-      find_single_domain(state, {TargetState::pending, TargetState::stored});
-  if (domain == nullptr) return;
-  if (const NodeId id = select_fallback_node(object_index, domain); id != NodeId{}) {
-    return add_target(object_index, id);
-  }
+  const auto domain = find_single_domain(state, {TargetState::pending, TargetState::stored});
+  if (!domain) return;
+  if (const auto member_index = select_fallback_node(object_index, domain))
+    return add_target(object_index, *member_index);
   if (find_single_domain(state, {TargetState::pending, TargetState::stored, TargetState::late})) {
+    const Member& member = *std::ranges::find(members_, *domain, &Member::domain_index);
     result_.Update(make_error(StatusCode::kUnavailable,
                               "no store node outside failure_domain={} accepts hash={}: "
                               "last_error={}",
-                              *domain, format_hash(objects_[object_index].hash), node_error_));
+                              member.record->failure_domain,
+                              format_hash(objects_[object_index].hash), node_error_));
   }
 }
 
-NodeId PutOperation::select_fallback_node(uint32_t object_index,
-                                          const std::string* excluded_domain) {
+std::optional<PutOperation::MemberIndex> PutOperation::select_fallback_node(
+    uint32_t object_index, std::optional<DomainIndex> excluded_domain) {
   const PartitionIndex partition = get_partition(objects_[object_index].hash);
   const auto& targets = states_[object_index].targets;
-  absl::InlinedVector<std::string_view, copy_count> used_domains;
+  absl::InlinedVector<DomainIndex, copy_count> used_domains;
   for (const Target& target : targets) {
-    if (target.state == TargetState::pending || target.state == TargetState::stored) {
-      used_domains.push_back(table_->members.at(target.node_id).failure_domain);
-    }
+    if (target.state == TargetState::pending || target.state == TargetState::stored)
+      used_domains.push_back(members_[target.member_index].domain_index);
   }
-  NodeId best_id{};
+  std::optional<MemberIndex> best_index;
   std::tuple<Preference, bool, bool, uint64_t> best_key;
-  for (const auto& [id, member] : table_->members) {
-    if (std::ranges::count(targets, id, &Target::node_id) > 0) continue;
-    if (excluded_domain != nullptr &&
-        (member.failure_domain == *excluded_domain || !is_node_available(id))) {
+  for (size_t index = 0; index < members_.size(); ++index) {
+    const Member& member = members_[index];
+    if (std::ranges::count(targets, index, &Target::member_index) > 0) continue;
+    if (excluded_domain &&
+        (member.domain_index == *excluded_domain || !is_node_available(member.id))) {
       continue;
     }
-    const bool is_fallback = !table_->entries[partition].has_owner(id);
-    Preference preference = get_destination(id).preference;
-    if (is_fallback && member.is_draining) preference = std::max(preference, Preference::draining);
-    const bool shares_domain = std::ranges::count(used_domains, member.failure_domain) > 0;
+    const bool is_fallback = !table_->entries[partition].has_owner(member.id);
+    Preference preference = get_preference(index);
+    if (is_fallback && member.record->is_draining)
+      preference = std::max(preference, Preference::draining);
+    const bool shares_domain = std::ranges::count(used_domains, member.domain_index) > 0;
     const std::tuple key(preference, is_fallback, shares_domain,
-                         compute_rendezvous_score(partition, id));
-    if (best_id == NodeId{} || key < best_key) std::tie(best_id, best_key) = std::tie(id, key);
+                         compute_rendezvous_score(partition, member.id));
+    if (best_index && key >= best_key) continue;
+    best_index = index;
+    best_key = key;
   }
-  return best_id;
+  return best_index;
 }
 
-void PutOperation::add_target(uint32_t object_index, NodeId id) {
-  states_[object_index].targets.push_back({id});
-  Destination& destination = get_destination(id);
-  destination.object_indexes.push_back(object_index);
-  destination.size += objects_[object_index].bytes.size();
-  if (destination.size >= services_.options.max_put_message_size ||
-      destination.object_indexes.size() == max_list_length) {
-    send_batch(id, destination);
+void PutOperation::add_target(uint32_t object_index, MemberIndex member_index) {
+  states_[object_index].targets.push_back({member_index});
+  Member& member = members_[member_index];
+  member.object_indexes.push_back(object_index);
+  member.size += objects_[object_index].bytes.size();
+  if (member.size >= services_.options.max_put_message_size ||
+      member.object_indexes.size() == max_list_length) {
+    send_batch(member_index);
   }
 }
 
-void PutOperation::send_batch(NodeId id, Destination& destination) {
-  if (destination.object_indexes.empty()) return;
-  deliveries_.spawn(deliver_batch(id, std::exchange(destination.object_indexes, {}),
-                                  std::exchange(destination.size, 0)));
+void PutOperation::send_batch(MemberIndex member_index) {
+  Member& member = members_[member_index];
+  if (member.object_indexes.empty()) return;
+  deliveries_.spawn(deliver_batch(member_index, std::exchange(member.object_indexes, {}),
+                                  std::exchange(member.size, 0)));
 }
 
-Task<> PutOperation::deliver_batch(NodeId id, std::vector<uint32_t> object_indexes, uint64_t size) {
-  const Status status = co_await transfer_objects(id, object_indexes, size);
+Task<> PutOperation::deliver_batch(MemberIndex member_index, std::vector<uint32_t> object_indexes,
+                                   uint64_t size) {
+  const Status status = co_await transfer_objects(member_index, object_indexes, size);
   // Copies that were acknowledged under a stale table may have been lost since, so none counts.
   if (absl::IsFailedPrecondition(status)) result_.Update(status);
   if (!status.ok() && !absl::IsResourceExhausted(node_error_)) node_error_ = status;
-  set_target_states(id, object_indexes, status.ok() ? TargetState::stored : TargetState::failed);
+  set_target_states(member_index, object_indexes,
+                    status.ok() ? TargetState::stored : TargetState::failed);
 }
 
-Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_t>& object_indexes,
+Task<Status> PutOperation::transfer_objects(MemberIndex member_index,
+                                            const std::vector<uint32_t>& object_indexes,
                                             uint64_t size) {
   Semaphore::Permit permit = co_await send_window_.acquire(std::min(size, max_window_charge));
-  const StorePeers::Request request{.node_id = id,
+  const StorePeers::Request request{.node_id = members_[member_index].id,
                                     .priority = priority_,
                                     .table_version = table_->version,
                                     .gc_epoch = gc_epoch_,
                                     .handle_hedge_timeout =
                                         [&] {
                                           permit = {};
-                                          set_target_states(id, object_indexes, TargetState::late);
+                                          set_target_states(member_index, object_indexes,
+                                                            TargetState::late);
                                         },
                                     .object_class = object_class_};
   std::vector<bool> is_present(object_indexes.size());
@@ -243,11 +259,11 @@ Task<Status> PutOperation::transfer_objects(NodeId id, const std::vector<uint32_
   co_return co_await services_.peers.put(request, std::move(objects));
 }
 
-void PutOperation::set_target_states(NodeId id, std::span<const uint32_t> object_indexes,
-                                     TargetState state) {
+void PutOperation::set_target_states(MemberIndex member_index,
+                                     std::span<const uint32_t> object_indexes, TargetState state) {
   for (const uint32_t object_index : object_indexes) {
     ObjectState& object_state = states_[object_index];
-    std::ranges::find(object_state.targets, id, &Target::node_id)->state = state;
+    std::ranges::find(object_state.targets, member_index, &Target::member_index)->state = state;
     if (state == TargetState::stored) ++object_state.stored_count;
     complete_if_stored(object_state);
     // Another domain may have become available since the targets were chosen.
@@ -261,7 +277,7 @@ void PutOperation::set_target_states(NodeId id, std::span<const uint32_t> object
 
 void PutOperation::complete_if_stored(ObjectState& object_state) {
   if (object_state.is_complete || object_state.stored_count < copy_count) return;
-  if (find_single_domain(object_state, {TargetState::stored}) != nullptr) {
+  if (find_single_domain(object_state, {TargetState::stored})) {
     has_awaited_second_domain_ = true;
     return;
   }

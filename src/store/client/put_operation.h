@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
 #include <deque>
@@ -48,8 +49,10 @@ class PutOperation {
 
  private:
   enum class TargetState : uint8_t { pending, late, stored, failed };
+  using MemberIndex = uint16_t;  // Into members_.
+  using DomainIndex = uint16_t;
   struct Target {
-    NodeId node_id{};
+    MemberIndex member_index = 0;
     TargetState state = TargetState::pending;
   };
   struct ObjectState {
@@ -58,34 +61,41 @@ class PutOperation {
     }
 
     absl::InlinedVector<Target, 4> targets;  // Distinct nodes.
-    size_t stored_count = 0;
+    uint32_t stored_count = 0;
     bool is_complete = false;
   };
   // In the order in which nodes are chosen.
   enum class Preference : uint8_t { usable, full, draining, unresponsive };
-  struct Destination {
-    Preference preference = Preference::usable;
-    std::vector<uint32_t> object_indexes;  // Not yet sent.
+  // A node of the table. Routing an object takes no look-up by node id beyond those of its owners.
+  struct Member {
+    NodeId id{};
+    const TableMember* record = nullptr;
+    DomainIndex domain_index = 0;
+    std::optional<Preference> preference{};  // Reset whenever dispatch_queue_ becomes empty.
+    std::vector<uint32_t> object_indexes{};  // Not yet sent.
     uint64_t size = 0;
   };
 
   void dispatch_slice();
-  Destination& get_destination(NodeId id);
+  Preference get_preference(MemberIndex member_index);
   void add_targets(uint32_t object_index);
-  // Returns the failure domain of all targets in one of states, if another is available; else null.
-  const std::string* find_single_domain(const ObjectState& object_state,
-                                        std::initializer_list<TargetState> states) const;
+  // Returns the failure domain of all targets in one of states, if another is available.
+  std::optional<DomainIndex> find_single_domain(const ObjectState& object_state,
+                                                std::initializer_list<TargetState> states) const;
   bool is_node_available(NodeId id) const;
   void add_second_domain(uint32_t object_index);
   // With excluded_domain, it considers only the available nodes outside that domain.
-  NodeId select_fallback_node(uint32_t object_index, const std::string* excluded_domain = nullptr);
+  std::optional<MemberIndex> select_fallback_node(uint32_t object_index,
+                                                  std::optional<DomainIndex> excluded_domain = {});
   void complete_if_stored(ObjectState& object_state);
-  void add_target(uint32_t object_index, NodeId id);
-  void send_batch(NodeId id, Destination& destination);
-  Task<> deliver_batch(NodeId id, std::vector<uint32_t> object_indexes, uint64_t size);
-  Task<Status> transfer_objects(NodeId id, const std::vector<uint32_t>& object_indexes,
-                                uint64_t size);
-  void set_target_states(NodeId id, std::span<const uint32_t> object_indexes, TargetState state);
+  void add_target(uint32_t object_index, MemberIndex member_index);
+  void send_batch(MemberIndex member_index);
+  Task<> deliver_batch(MemberIndex member_index, std::vector<uint32_t> object_indexes,
+                       uint64_t size);
+  Task<Status> transfer_objects(MemberIndex member_index,
+                                const std::vector<uint32_t>& object_indexes, uint64_t size);
+  void set_target_states(MemberIndex member_index, std::span<const uint32_t> object_indexes,
+                         TargetState state);
 
   Services services_;
   std::shared_ptr<const PartitionTable> table_;
@@ -96,8 +106,9 @@ class PutOperation {
   std::vector<ObjectState> states_;
   size_t unstored_count_;
   bool has_awaited_second_domain_ = false;
-  std::deque<uint32_t> dispatch_queue_;         // Objects that may need another target.
-  std::map<NodeId, Destination> destinations_;  // Empty while dispatch_queue_ is.
+  std::deque<uint32_t> dispatch_queue_;  // Objects that may need another target.
+  std::vector<Member> members_;          // By ascending id.
+  absl::flat_hash_map<NodeId, MemberIndex> member_indexes_;
   Status node_error_;  // The most significant error that a node has returned.
   Status result_;      // Not ok once the attempt has failed.
   Condition has_changed_;

@@ -14,12 +14,22 @@ namespace {
 constexpr size_t max_attempt_count = 4;
 // One stripe is coded while the previous one is sent.
 constexpr size_t max_concurrent_stripe_count = 2;
+// Coding this many takes about 300 microseconds. A worker would cost a write two more wake-ups.
+constexpr size_t max_inline_block_count = 256;
 
 StripeId create_stripe_id(const meta::NodeContext& context, GroupIndex group_index) {
   // A holder acknowledges a put of a key that it already has, whatever the bytes.
   const uint64_t nonce = is_rule_enforced("stripe.id_is_unique") ? context.runtime.get_random() : 0;
   return {static_cast<uint32_t>(context.runtime.get_wall_time().time_since_epoch() / 1s),
           nonce & StripeId::nonce_mask, group_index};
+}
+
+Task<EncodedStripe> encode_blocks(StripeId id, StripeCode code,
+                                  std::span<const EncodedObject> blocks) {
+  if (blocks.size() <= max_inline_block_count) co_return encode_stripe(id, code, blocks);
+  co_return co_await run_in_worker([id, code, blocks = std::vector(blocks.begin(), blocks.end())] {
+    return encode_stripe(id, code, blocks);
+  });
 }
 
 }  // namespace
@@ -95,10 +105,7 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
       co_return;
     }
     const EncodedStripe stripe =
-        co_await run_in_worker([id = create_stripe_id(context_, *group_index), code = group.code,
-                                blocks = std::vector(blocks.begin(), blocks.end())] {
-          return encode_stripe(id, code, blocks);
-        });
+        co_await encode_blocks(create_stripe_id(context_, *group_index), group.code, blocks);
     const Status status = co_await put_fragments(write, table->version, group, stripe.fragments);
     if (status.ok()) {
       std::ranges::copy(stripe.locators, &write.locators[blocks.data() - write.blocks.data()]);
@@ -113,7 +120,16 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
 std::optional<GroupIndex> StripeWriter::select_group(const Write& write) {
   absl::flat_hash_set<NodeId> usable_ids = peers_.list_writable_nodes();
   for (const NodeId id : write.failed_ids) usable_ids.erase(id);
-  const std::vector<GroupIndex> indexes = list_preferred_groups(placement_, std::move(usable_ids));
+  absl::flat_hash_set<NodeId> full_ids;
+  for (const NodeId id : usable_ids) {
+    if (placement_.is_node_full(id)) full_ids.insert(id);
+  }
+  if (choice_.table != placement_.get_table() || choice_.usable_ids != usable_ids ||
+      choice_.full_ids != full_ids) {
+    choice_ = {placement_.get_table(), usable_ids, std::move(full_ids),
+               list_preferred_groups(placement_, usable_ids)};
+  }
+  const std::vector<GroupIndex>& indexes = choice_.indexes;
   if (indexes.empty()) return std::nullopt;
   return indexes[context_.runtime.get_random() % indexes.size()];
 }

@@ -51,10 +51,18 @@ class StripeWriter {
   Task<Status> put_fragments(Write& write, TableVersion version, const StripeGroup& group,
                              std::span<const EncodedObject> fragments);
 
+  // The last result of list_preferred_groups, which examines every member of every group.
+  struct GroupChoice {
+    std::shared_ptr<const PartitionTable> table;
+    absl::flat_hash_set<NodeId> usable_ids, full_ids;
+    std::vector<GroupIndex> indexes;
+  };
+
   meta::NodeContext context_;
   PlacementView& placement_;
   StorePeers& peers_;
   const StoreClientOptions& options_;
+  GroupChoice choice_;
 };
 
 }  // namespace varve::store
