@@ -31,15 +31,16 @@ uint64_t measure_memory_bytes() {
 }
 
 // A cached page of the index or of a map saves a device read or a round trip for about a hundred
-// blocks, so each kind gets as much as the blocks, and more if that is little.
+// blocks, so each kind gets as much as the blocks, unless those already take much of the memory.
 CacheSizes compute_cache_sizes(std::optional<uint64_t> cache_bytes, uint64_t memory_bytes,
                                uint32_t server_thread_count) {
   const uint64_t object_bytes = cache_bytes.value_or(std::max(memory_bytes / 16, 128 * mebibyte));
+  const uint64_t page_bytes =
+      std::min(object_bytes, subtract_saturating(memory_bytes, object_bytes) / 15);
   return {.object_bytes = object_bytes,
-          .index_bytes = std::max(object_bytes, 2 * std::min(object_bytes, 512 * mebibyte)),
-          .map_bytes_per_server_thread =
-              std::min(object_bytes / 2,
-                       std::max(object_bytes / std::max(server_thread_count, 4U), 256 * mebibyte)),
+          .index_bytes = std::max(page_bytes, 2 * std::min(object_bytes, 512 * mebibyte)),
+          .map_bytes_per_server_thread = std::max(page_bytes / std::max(server_thread_count, 4U),
+                                                  std::min(object_bytes / 2, 256 * mebibyte)),
           .control_map_bytes = std::min(object_bytes / 2, 64 * mebibyte)};
 }
 

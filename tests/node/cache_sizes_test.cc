@@ -15,6 +15,7 @@ TEST(CacheSizesTest, FollowTheConfiguredSizeOrElseTheMemory) {
       {2 * mebibyte, {2 * mebibyte, 4 * mebibyte, mebibyte, mebibyte}},
       {gibibyte, {gibibyte, gibibyte, 256 * mebibyte, 64 * mebibyte}},
       {8 * gibibyte, {8 * gibibyte, 8 * gibibyte, 512 * mebibyte, 64 * mebibyte}},
+      {226 * gibibyte, {226 * gibibyte, 2 * gibibyte, 256 * mebibyte, 64 * mebibyte}},
       {std::nullopt, {16 * gibibyte, 16 * gibibyte, gibibyte, 64 * mebibyte}}};
   for (const auto& [cache_bytes, expected_sizes] : cases) {
     EXPECT_EQ(compute_cache_sizes(cache_bytes, memory_bytes, 16), expected_sizes)
