@@ -34,6 +34,8 @@ int main(int argument_count, char** arguments) {
                                          varve::cli::add_group_commands(command_line));
   varve::cli::add_snapshot_commands(command_line);
   varve::cli::add_operation_commands(command_line);
+  varve::cli::add_project_commands(command_line);
+  varve::cli::add_token_commands(command_line);
   varve::cli::add_client_commands(command_line);
   varve::cli::add_bench_commands(command_line);
   return command_line.run(argument_count, arguments);

@@ -2,13 +2,14 @@
 
 Generated by `scripts/index-journal`.
 
-- [Safety rules: grants](safety-rules.md)
+- [Safety rules: grants, tokens and projects](safety-rules.md)
 
 ## Decisions
 
 | entry | date | status |
 |---|---|---|
 | [A revocation is recorded, delivered and confirmed](decisions/grant-revocation.md) | 2027-01-10 | current |
+| [Projects are prefixes of names, and quotas are reservations](decisions/projects-and-quotas.md) | 2027-01-10 | current |
 
 ## Bugs
 

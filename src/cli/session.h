@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "api/service/admin_queries.h"
 #include "base/project_name.h"
 #include "control/admin_client.h"
 #include "node/cluster_config.h"
@@ -22,6 +23,10 @@ struct GlobalOptions {
 
 // What a command needs to reach a cluster. Thread: the main thread's event loop.
 struct Session {
+  api::QueryFunction get_query_function() const {
+    return std::bind_front(&control::AdminClient::run_query, &admin);
+  }
+
   Runtime& runtime;
   const node::ClusterConfig& config;
   const rpc::TlsContext* tls;  // Null for a plaintext cluster.

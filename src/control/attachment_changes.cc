@@ -14,7 +14,7 @@ Task<Status> detach_disk(meta::NodeContext context, DiskAdminProxy disks,
                          exports::AttachmentName name, bool is_forced, meta::OperationGuard guard) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const disk::NamedAttachment named,
-      co_await disks.call(&disk::DiskAdmin::detach_disk, name, is_forced, guard));
+      co_await disks.call_on_admin_loop(&disk::DiskAdmin::detach_disk, name, is_forced, guard));
   if (!named.has_made_grant()) co_return Status();
   const Status status = co_await remove_grant(context.meta, named.host(), name.disk_id, guard);
   if (status.ok()) co_return Status();
@@ -39,9 +39,9 @@ Task<Result<exports::AttachmentName>> attach_disk(meta::NodeContext context, Dis
   attach.set_is_migration(request.is_migration());
   attach.set_is_forced(request.is_forced());
   attach.set_makes_grant(uses_grants && !grants.front().exists());
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const exports::AttachmentName name,
-      co_await disks.call(&disk::DiskAdmin::attach_disk, qualified_name, attach, guard));
+  VARVE_CO_ASSIGN_OR_RETURN(const exports::AttachmentName name,
+                            co_await disks.call_on_admin_loop(&disk::DiskAdmin::attach_disk,
+                                                              qualified_name, attach, guard));
   if (!attach.makes_grant()) co_return name;
   admin::Grant grant;
   grant.set_client_name(request.host());
@@ -74,6 +74,7 @@ Task<Result<admin::ChangeResponse>> apply_attachment_change(meta::NodeContext co
                               exports::AttachmentName::parse(change.detach().export_name()));
     VARVE_CO_RETURN_IF_ERROR(
         co_await detach_disk(context, disks, name, change.detach().is_forced(), guard));
+    response.set_export_name(name.format());
   } else if (change.has_forget_gateway()) {
     if (change.forget_gateway().empty()) co_return absl::InvalidArgumentError("the name is empty");
     VARVE_CO_ASSIGN_OR_RETURN(

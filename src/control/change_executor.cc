@@ -85,7 +85,7 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
     case admin::Change::kCreateSnapshot:
       co_return co_await create_snapshot(disks_, change.create_snapshot(), guard);
     case admin::Change::kRestoreInPlace:
-      co_return make_response(co_await disks_.call(
+      co_return make_response(co_await disks_.call_on_admin_loop(
           &disk::DiskAdmin::restore_in_place, convert_version(change.restore_in_place().version()),
           change.restore_in_place().is_forced(), guard));
     case admin::Change::kReplay:
@@ -101,9 +101,9 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::apply_change(admin::Change c
       co_return co_await apply_attachment_change(context_, disks_, std::move(change),
                                                  policy_.uses_grants, guard);
     case admin::Change::kResize:
-      co_return make_response(co_await disks_.call(&disk::DiskAdmin::resize_disk,
-                                                   change.resize().name(),
-                                                   change.resize().size_bytes(), guard));
+      co_return make_response(
+          co_await disks_.call_on_admin_loop(&disk::DiskAdmin::resize_disk, change.resize().name(),
+                                             change.resize().size_bytes(), guard));
     case admin::Change::kAcceptLoss: {
       admin::AcceptLosses request;
       request.add_stream_ids(change.accept_loss());
@@ -125,8 +125,8 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kRunOperation:
       co_return co_await run_operation(change.run_operation(), guard);
     case admin::Change::kCancelOperation:
-      co_return get_status(co_await disks_.call(&disk::DiskAdmin::cancel_operation,
-                                                change.cancel_operation(), guard));
+      co_return get_status(co_await disks_.call_on_admin_loop(&disk::DiskAdmin::cancel_operation,
+                                                              change.cancel_operation(), guard));
     case admin::Change::kDeleteSnapshot:
       co_return co_await delete_snapshot(context_, change.delete_snapshot(), guard);
     case admin::Change::kDeleteDisks:
@@ -191,8 +191,8 @@ Task<Status> ChangeExecutor::run_operation(admin::RunOperation request,
   *request.mutable_request()->mutable_new_disk_settings() = settings;
   VARVE_CO_ASSIGN_OR_RETURN(
       const disk::OperationRecord record,
-      co_await disks_.call(&disk::DiskAdmin::run_operation, request.operation_id(),
-                           std::move(*request.mutable_request()), guard));
+      co_await disks_.call_on_admin_loop(&disk::DiskAdmin::run_operation, request.operation_id(),
+                                         std::move(*request.mutable_request()), guard));
   co_return disk::get_abort_status(record);
 }
 
@@ -234,22 +234,24 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
   disk.settings.set_is_shared(request.is_shared());
   disk.settings.set_max_iops(request.max_iops());
   disk.settings.set_max_bytes_per_second(request.max_bytes_per_second());
-  co_return co_await disks_.call(&disk::DiskAdmin::create_disk, std::move(disk), guard);
+  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::create_disk, std::move(disk),
+                                               guard);
 }
 
 Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request,
                                          const meta::OperationGuard& guard) {
   VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_live_disk(context_.meta, name),
                                              request.is_image(), "delete"));
-  co_return co_await disks_.call(&disk::DiskAdmin::delete_disk, std::move(name),
-                                 request.is_forced(), guard);
+  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::delete_disk, std::move(name),
+                                               request.is_forced(), guard);
 }
 
 Task<Status> ChangeExecutor::undelete_disk(std::string name, bool is_image,
                                            const meta::OperationGuard& guard) {
   VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_deleted_disk(context_.meta, name),
                                              is_image, "undelete"));
-  co_return co_await disks_.call(&disk::DiskAdmin::undelete_disk, std::move(name), guard);
+  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::undelete_disk, std::move(name),
+                                               guard);
 }
 
 Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
@@ -269,8 +271,8 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
   settings.refuses_shorter_retention = request.refuses_shorter_retention();
   VARVE_CO_RETURN_IF_ERROR(
       co_await check_settings_fit_quota(context_.meta, request.name(), settings));
-  co_return co_await disks_.call(&disk::DiskAdmin::change_settings, request.name(), settings,
-                                 guard);
+  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::change_settings, request.name(),
+                                               settings, guard);
 }
 
 Status ChangeExecutor::check_purge_is_allowed(std::string_view name) const {
@@ -287,7 +289,8 @@ Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
   if (!absl::IsNotFound(deleted.status())) {
     VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(deleted, is_image, "purge"));
   }
-  co_return co_await disks_.call(&disk::DiskAdmin::purge_disk, std::move(name), guard);
+  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::purge_disk, std::move(name),
+                                               guard);
 }
 
 Task<Status> ChangeExecutor::remove_node_safely(NodeId id, bool is_forced,

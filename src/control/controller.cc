@@ -71,7 +71,7 @@ Task<> Controller::run_leader_tasks() {
     }));
   }
   tasks.spawn(run_periodic_task("resume_operations", operation_check_interval, [this] {
-    return services_.disks.call(&disk::DiskAdmin::resume_operations);
+    return services_.disks.call_on_admin_loop(&disk::DiskAdmin::resume_operations);
   }));
   tasks.spawn(run_periodic_task("drain", options_.drain_interval,
                                 [this] { return move_disks_off_draining_nodes(); }));

@@ -44,8 +44,8 @@ Task<Result<history::DiskUsage>> measure_current_usage(DiskAdminProxy disks,
     const Hash head_hash = disk.head_hash;
     Result<history::DiskUsage> usage = co_await measure_usage(history, head_hash);
     if (!absl::IsNotFound(usage.status())) co_return usage;
-    VARVE_CO_ASSIGN_OR_RETURN(disk,
-                              co_await disks.call(&disk::DiskAdmin::describe_disk, qualified_name));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        disk, co_await disks.call_on_admin_loop(&disk::DiskAdmin::describe_disk, qualified_name));
     if (disk.head_hash == head_hash) co_return usage;
   }
 }
@@ -112,8 +112,9 @@ Task<std::vector<std::string>> DiskInspector::rank_nbd_addresses(uint64_t disk_i
 
 Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
                                                               bool measures_usage) {
-  VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskDescription disk,
-                            co_await disks_.call(&disk::DiskAdmin::describe_disk, std::move(name)));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const disk::DiskDescription disk,
+      co_await disks_.call_on_admin_loop(&disk::DiskAdmin::describe_disk, std::move(name)));
   const NodeId owner_id = disk.listing.owner.value_or(NodeId{});
   admin::DiskDetails details;
   *details.mutable_disk() = convert_disk(disk.listing.record, owner_id);
@@ -143,7 +144,7 @@ Task<Result<admin::QueryResponse>> DiskInspector::report_attachments(std::string
   admin::QueryResponse response;
   VARVE_CO_ASSIGN_OR_RETURN(
       *response.mutable_attachment_report(),
-      co_await disks_.call(&disk::DiskAdmin::report_attachments, std::move(name)));
+      co_await disks_.call_on_admin_loop(&disk::DiskAdmin::report_attachments, std::move(name)));
   co_return response;
 }
 

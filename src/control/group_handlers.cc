@@ -41,9 +41,9 @@ Task<Result<std::vector<MemberHistory>>> load_histories(DiskAdminProxy disks,
   const auto load_history = [&](size_t index) -> Task<Status> {
     const disk::DiskRecord& record = group.members[index];
     const std::string name = disk::format_qualified_name(record.name(), record.id());
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const disk::ResolvedRange range,
-        co_await disks.call(&disk::DiskAdmin::resolve_range, name, disk::EntryRange()));
+    VARVE_CO_ASSIGN_OR_RETURN(const disk::ResolvedRange range,
+                              co_await disks.call_on_admin_loop(&disk::DiskAdmin::resolve_range,
+                                                                name, disk::EntryRange()));
     if (range.last_sequence < range.first_sequence) co_return Status();
     VARVE_CO_ASSIGN_OR_RETURN(history::DiskHead head,
                               disk::convert_missing_to_conflict(

@@ -10,6 +10,10 @@ namespace {
 
 constexpr Duration max_counted_bucket_duration = 500ms;
 
+size_t get_max_count(const admin::ReadHistory& request) {
+  return request.max_count() == 0 ? SIZE_MAX : request.max_count();
+}
+
 void append_entry(const history::HistoryEntry& entry, admin::QueryResponse& response) {
   admin::LogEntry& message = *response.add_entries();
   message.set_sequence(get_value(entry.sequence));
@@ -38,8 +42,9 @@ Task<Result<history::DiskHead>> HistoryReader::load_head(admin::HistoryCursor cu
 
 Task<Result<admin::HistoryCursor>> HistoryReader::open_cursor(std::string name,
                                                               disk::EntryRange range) {
-  VARVE_CO_ASSIGN_OR_RETURN(const disk::ResolvedRange resolved,
-                            co_await disks_.call(&disk::DiskAdmin::resolve_range, name, range));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const disk::ResolvedRange resolved,
+      co_await disks_.call_on_admin_loop(&disk::DiskAdmin::resolve_range, name, range));
   admin::HistoryCursor cursor;
   cursor.set_head(serialize_hash(resolved.head_hash));
   cursor.set_disk_name(resolved.qualified_name);
@@ -64,8 +69,9 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_with_cursor(admin::Histor
 
 Task<Result<uint64_t>> HistoryReader::resolve_point(std::string name, admin::Point point) {
   if (point.point_case() == admin::Point::POINT_NOT_SET) {
-    VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskDescription disk,
-                              co_await disks_.call(&disk::DiskAdmin::describe_disk, name));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const disk::DiskDescription disk,
+        co_await disks_.call_on_admin_loop(&disk::DiskAdmin::describe_disk, name));
     co_return get_value(disk.last_sequence);
   }
   VARVE_CO_ASSIGN_OR_RETURN(const auto cursor,
@@ -79,15 +85,17 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_log_page(admin::ReadHisto
     VARVE_CO_ASSIGN_OR_RETURN(
         cursor, co_await open_cursor(request.range().name(), convert_range(request.range())));
   }
-  co_return co_await read_with_cursor(std::move(cursor),
-                                      std::bind_front(&HistoryReader::read_entries, this));
+  co_return co_await read_with_cursor(
+      std::move(cursor), std::bind_front(&HistoryReader::read_entries, this,
+                                         std::min(get_max_count(request), log_page_entry_count_)));
 }
 
-Task<Result<admin::QueryResponse>> HistoryReader::read_entries(admin::HistoryCursor cursor) {
+Task<Result<admin::QueryResponse>> HistoryReader::read_entries(size_t max_entry_count,
+                                                               admin::HistoryCursor cursor) {
   VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
   admin::QueryResponse response;
   while (cursor.first_sequence() <= cursor.last_sequence()) {
-    const size_t max_count = std::min<size_t>(log_page_entry_count_ - response.entries_size(),
+    const size_t max_count = std::min<size_t>(max_entry_count - response.entries_size(),
                                               cursor.last_sequence() - cursor.first_sequence() + 1);
     if (max_count == 0) {
       *response.mutable_next_cursor() = cursor;
@@ -114,17 +122,24 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_diff_page(admin::ReadHist
     VARVE_CO_ASSIGN_OR_RETURN(
         cursor, co_await open_cursor(first.disk_name(), {.last = convert_point(range.last())}));
     cursor.set_first_sequence(first.last_sequence());
+    cursor.set_offset(align_down(request.first_offset(), block_size));
   }
-  co_return co_await read_with_cursor(std::move(cursor),
-                                      std::bind_front(&HistoryReader::read_extents, this));
+  co_return co_await read_with_cursor(
+      std::move(cursor),
+      std::bind_front(&HistoryReader::read_extents, this, get_max_count(request)));
 }
 
-Task<Result<admin::QueryResponse>> HistoryReader::read_extents(admin::HistoryCursor cursor) {
+Task<Result<admin::QueryResponse>> HistoryReader::read_extents(size_t max_extent_count,
+                                                               admin::HistoryCursor cursor) {
   VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
-  VARVE_CO_ASSIGN_OR_RETURN(const history::DiffPage page,
+  VARVE_CO_ASSIGN_OR_RETURN(history::DiffPage page,
                             co_await history::find_changed_extents(
                                 history_, head, SequenceNumber{cursor.first_sequence()},
                                 SequenceNumber{cursor.last_sequence()}, cursor.offset()));
+  if (page.extents.size() > max_extent_count) {
+    page.next_offset = page.extents[max_extent_count].offset;
+    page.extents.resize(max_extent_count);
+  }
   admin::QueryResponse response;
   for (const history::ChangedExtent& extent : page.extents) {
     admin::Extent& message = *response.add_extents();

@@ -28,8 +28,10 @@ class HistoryReader {
   // Repeats read_page with the disk's current head if that of cursor has been collected.
   Task<Result<admin::QueryResponse>> read_with_cursor(admin::HistoryCursor cursor,
                                                       PageReader read_page);
-  Task<Result<admin::QueryResponse>> read_entries(admin::HistoryCursor cursor);
-  Task<Result<admin::QueryResponse>> read_extents(admin::HistoryCursor cursor);
+  Task<Result<admin::QueryResponse>> read_entries(size_t max_entry_count,
+                                                  admin::HistoryCursor cursor);
+  Task<Result<admin::QueryResponse>> read_extents(size_t max_extent_count,
+                                                  admin::HistoryCursor cursor);
   Task<Result<admin::QueryResponse>> read_buckets(admin::HistoryCursor cursor,
                                                   admin::ReadTimeline request);
   Task<Result<WallTime>> read_entry_time(history::DiskHead head, uint64_t sequence);

@@ -32,9 +32,9 @@ Task<Status> lower_rate_limits(DiskAdminProxy disks, disk::DiskRecord record, di
   if (settings.max_bytes_per_second() != former.max_bytes_per_second())
     change.max_bytes_per_second = settings.max_bytes_per_second();
   if (!change.max_iops && !change.max_bytes_per_second) co_return Status();
-  const Status status =
-      co_await disks.call(&disk::DiskAdmin::change_settings,
-                          disk::format_qualified_name(record.name(), record.id()), change, guard);
+  const Status status = co_await disks.call_on_admin_loop(
+      &disk::DiskAdmin::change_settings, disk::format_qualified_name(record.name(), record.id()),
+      change, guard);
   if (status.ok() || absl::IsNotFound(status)) co_return Status();
   co_return make_error(status.code(),
                        "the quota is set, but '{}' still has its former rate limits; repeat the "

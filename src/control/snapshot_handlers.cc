@@ -10,15 +10,16 @@ Task<Result<admin::ChangeResponse>> create_snapshot(DiskAdminProxy disks,
                                                     meta::OperationGuard guard) {
   admin::ChangeResponse response;
   if (request.has_group_name()) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto snapshots,
-                              co_await disks.call(&disk::DiskAdmin::snapshot_group,
-                                                  request.group_name(), request.name(), guard));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto snapshots,
+        co_await disks.call_on_admin_loop(&disk::DiskAdmin::snapshot_group, request.group_name(),
+                                          request.name(), guard));
     response.mutable_snapshots()->Add(snapshots.begin(), snapshots.end());
   } else {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        *response.add_snapshots(),
-        co_await disks.call(&disk::DiskAdmin::create_snapshot, convert_version(request.version()),
-                            request.name(), guard));
+    VARVE_CO_ASSIGN_OR_RETURN(*response.add_snapshots(),
+                              co_await disks.call_on_admin_loop(&disk::DiskAdmin::create_snapshot,
+                                                                convert_version(request.version()),
+                                                                request.name(), guard));
   }
   co_return response;
 }

@@ -24,7 +24,7 @@ Status validate_node_config(const NodeConfig& node) {
     return make_node_error(fmt::format("host='{}' must not contain a port; set 'port'", node.host));
   }
   if (node.port == 0 || node.port > UINT16_MAX - node_port_count) {
-    return make_node_error(fmt::format("port={} must be from 1 to 65529", node.port));
+    return make_node_error(fmt::format("port={} must be from 1 to 65528", node.port));
   }
   if (node.roles.empty()) return make_node_error("'roles' is empty");
   for (const std::string& role : node.roles) {
@@ -177,6 +177,12 @@ Result<std::unique_ptr<rpc::TlsContext>> load_tls_context(const ClusterConfig& c
   if (config.is_plaintext) return std::unique_ptr<rpc::TlsContext>();
   return rpc::TlsContext::load(get_tls_files(config.credentials_directory),
                                config.revoked_credentials);
+}
+
+std::string derive_api_address(std::string_view nbd_address) {
+  const size_t port_index = nbd_address.rfind(':') + 1;
+  const uint64_t port = parse_unsigned(nbd_address.substr(port_index)).value_or(0);
+  return fmt::format("{}{}", nbd_address.substr(0, port_index), port + get_value(Service::api));
 }
 
 std::string format_address(std::string_view host, uint32_t port) {

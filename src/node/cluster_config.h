@@ -17,8 +17,8 @@ inline constexpr uint16_t default_node_port = 10809;
 inline constexpr uint32_t max_server_thread_count = 256;
 
 // The offset of each service's port from NodeConfig::port.
-enum class Service : uint16_t { nbd, control, server, log, store, metrics };
-inline constexpr uint16_t node_port_count = 6;
+enum class Service : uint16_t { nbd, control, server, log, store, metrics, api };
+inline constexpr uint16_t node_port_count = 7;
 
 struct NodeConfig {
   NodeId id{};
@@ -87,6 +87,8 @@ Status save_cluster_config(const ClusterConfig& config);
 rpc::TlsFiles get_tls_files(const Path& credentials_directory);
 // Returns null for a plaintext cluster.
 Result<std::unique_ptr<rpc::TlsContext>> load_tls_context(const ClusterConfig& config);
+// A node's record has only the first of the two addresses.
+std::string derive_api_address(std::string_view nbd_address);
 // Brackets an IPv6 host.
 std::string format_address(std::string_view host, uint32_t port);
 // Locked by the running process of a member of a local cluster, such as "node-1" or "etcd-1".

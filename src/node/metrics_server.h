@@ -2,34 +2,33 @@
 
 #include <functional>
 #include <memory>
-#include <thread>
 
-#include "node/cluster_config.h"
-#include "rpc/revocation_list.h"
+#include "base/result.h"
+#include "rpc/tls.h"
+#include "runtime/task.h"
 
-namespace httplib {
-class Server;
+namespace varve {
+class LoopThread;
 }
 
 namespace varve::node {
 
-// Serves GET /metrics (Prometheus text) and GET /health on threads of its own. On a secured cluster
-// it speaks HTTPS and requires a node, admin or monitor credential.
+// Serves GET /metrics (Prometheus text) and GET /health on an event loop of its own. Unless tls is
+// null, it speaks HTTPS and requires a node, admin or monitor credential.
 class MetricsServer {
  public:
-  // check_health may block; it is called on the server's threads. revocations, which outlives
-  // the server, replaces the list of config.
-  static Result<std::unique_ptr<MetricsServer>> start(
-      const ClusterConfig& config, const std::string& host, uint16_t port,
-      std::function<Status()> check_health, const rpc::RevocationList* revocations = nullptr);
+  using HealthCheck = std::function<Task<Status>()>;  // It is called on that loop.
+
+  // tls outlives the server.
+  static Result<std::unique_ptr<MetricsServer>> start(const std::string& address,
+                                                      const rpc::TlsContext* tls,
+                                                      HealthCheck check_health);
   ~MetricsServer();
 
  private:
-  explicit MetricsServer(const ClusterConfig& config);
+  MetricsServer() = default;
 
-  rpc::RevocationList configured_revocations_;
-  std::unique_ptr<httplib::Server> server_;
-  std::jthread thread_;
+  std::unique_ptr<LoopThread> thread_;
 };
 
 }  // namespace varve::node

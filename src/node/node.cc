@@ -8,6 +8,7 @@
 #include "control/node_lifecycle.h"
 #include "control/role_change.h"
 #include "control/version_upgrade.h"
+#include "node/cluster_config.h"
 #include "node/compat/unrecorded_revocations.h"
 #include "runtime/combinators.h"
 #include "runtime/listen_retry.h"
@@ -54,6 +55,8 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
   if (!options_.record.log_address().empty()) log_loop_.emplace(*environment_.log_runtime);
   if (!options_.record.store_address().empty()) store_loop_.emplace(*environment_.store_runtime);
   if (!options_.record.server_address().empty()) {
+    admin_loop_.emplace(environment_.admin_runtime != nullptr ? *environment_.admin_runtime
+                                                              : environment_.control_runtime);
     for (Runtime* runtime : environment_.server_runtimes) server_loops_.emplace_back(*runtime);
     for (Runtime* runtime : environment_.upload_runtimes) upload_loops_.emplace_back(*runtime);
     for (NodeLoop& loop : server_loops_)
@@ -80,7 +83,12 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
 // Tasks end first, then each layer before the layers that it uses.
 Node::~Node() {
   control_loop_.cancel_tasks();
+  if (admin_loop_) {
+    admin_loop_->cancel_tasks();
+    admin_loop_->destroy_object(api_server_);
+  }
   control_loop_.destroy_object(control_plane_);
+  if (admin_loop_) admin_loop_->destroy_object(remote_admin_);
   for (NodeLoop& loop : server_loops_) loop.cancel_tasks();
   for (NodeLoop& loop : upload_loops_) loop.cancel_tasks();
   if (!server_loops_.empty()) {
@@ -134,8 +142,9 @@ Task<Status> Node::start_roles() {
   start_phase_ = "starting its disk server";
   VARVE_CO_RETURN_IF_ERROR(
       co_await server_loops_.front().call([this] { return start_server_role(); }));
+  VARVE_CO_RETURN_IF_ERROR(co_await admin_loop_->call([this] { return open_admin_loop(); }));
   start_control_plane();
-  co_return Status();
+  co_return co_await admin_loop_->call([this] { return start_api_server(); });
 }
 
 Task<Status> Node::start_control_loop() {
@@ -342,11 +351,43 @@ Task<Status> Node::start_server_role() {
                                     options_.get_listening_address(options_.record.nbd_address()));
 }
 
+Task<Status> Node::open_admin_loop() {
+  remote_admin_ = disk_service_->create_remote_admin(
+      co_await open_store_client(*admin_loop_, &upload_loops_.front()),
+      options_.control.history_cache_bytes);
+  co_return Status();
+}
+
+Task<Status> Node::start_api_server() {
+  api_server_.emplace(api::Backend{
+      .context = admin_loop_->create_context(get_id(), *clock_, health_),
+      .run_query =
+          [this](const admin::Query& query) {
+            return control_loop_.call([this, query] { return control_plane_->run_query(query); });
+          },
+      .apply_change =
+          [this](const admin::ChangeRequest& request, const std::string& peer_name) {
+            return control_loop_.call(
+                [=, this] { return control_plane_->apply_change(request, peer_name); });
+          },
+      .is_controller =
+          [this] {
+            return control_loop_.call(
+                [this]() -> Task<bool> { co_return control_plane_->is_controller(); });
+          },
+      .tls = environment_.tls,
+      .cluster_id = options_.cluster_id,
+      .nbd_address = options_.record.nbd_address()});
+  return start_listener(*api_server_, options_.get_listening_address(
+                                          derive_api_address(options_.record.nbd_address())));
+}
+
 void Node::start_control_plane() {
   const meta::NodeContext context = control_loop_.create_context(get_id(), *clock_, health_);
   NodeLoop& server_loop = server_loops_.front();
   control::ControlPlane::Services services{
-      .disks = {disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},
+      .disks = {{disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},
+                {*remote_admin_, admin_loop_->get_runtime(), admin_loop_->get_tasks()}},
       .store = control_loop_.create_store_client(context, object_cache_, options_.store_client),
       .clock = *clock_};
   if (environment_.tls != nullptr) services.revocations = &environment_.tls->get_revocations();

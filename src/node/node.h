@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "api/service/api_server.h"
 #include "control/health_agent.h"
 #include "control/revocation_receiver.h"
 #include "control/revoked_credentials.h"
@@ -49,7 +50,9 @@ class Node {
   Task<Status> start_log_role();
   Task<Status> start_store_role();
   Task<Status> start_server_role();
+  Task<Status> open_admin_loop();
   void start_control_plane();
+  Task<Status> start_api_server();
   Task<meta::NodeContext> open_loop(NodeLoop& loop);
   Task<disk::DiskService::Thread> open_store_client(NodeLoop& loop, NodeLoop* upload_loop);
   std::string describe_start_phase() const;
@@ -85,6 +88,7 @@ class Node {
   std::optional<meta::MetadataJournal> metadata_journal_;
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;
+  std::optional<NodeLoop> admin_loop_;
   std::deque<NodeLoop> upload_loops_;
   std::deque<NodeLoop> server_loops_;
 
@@ -93,6 +97,8 @@ class Node {
   std::optional<gc::GcService> gc_service_;
   std::optional<disk::DiskService> disk_service_;
   std::optional<nbd::NbdServer> nbd_server_;
+  std::shared_ptr<disk::DiskAdmin> remote_admin_;
+  std::optional<api::ApiServer> api_server_;
   std::vector<std::unique_ptr<meta::MetaStore>> etcd_members_;
   std::optional<control::ControlPlane> control_plane_;
 };

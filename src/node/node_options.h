@@ -64,6 +64,8 @@ struct NodeEnvironment {
   std::vector<Runtime*> server_runtimes;  // At least one for the server role.
   // At least one for the server role. They send the puts of the server threads.
   std::vector<Runtime*> upload_runtimes;
+  // For the HTTP API and the work of administrative requests. The default is control_runtime.
+  Runtime* admin_runtime = nullptr;
   // Called for each role and server thread, on the loop that will own the result.
   MetaStoreFactory create_meta_store;
   // Both are called on the control loop. See meta/journal/recovery_record.h.

@@ -67,14 +67,10 @@ void describe_process(const NodeConfig& node, WallTime credential_expiry,
   for (const Path& directory : node.data_directories) report.add_data_directories(directory);
 }
 
-Task<> report_health(Node& node, std::promise<Status> health) {
-  const Result<admin::NodeReport> report = co_await node.collect_report();
-  if (report.ok() && !report->wait_reasons().empty()) {
-    health.set_value(
-        make_error(StatusCode::kUnavailable, "{}", fmt::join(report->wait_reasons(), "; ")));
-  } else {
-    health.set_value(report.status());
-  }
+Task<Status> check_health(Node& node) {
+  VARVE_CO_ASSIGN_OR_RETURN(const admin::NodeReport report, co_await node.collect_report());
+  if (report.wait_reasons().empty()) co_return Status();
+  co_return make_error(StatusCode::kUnavailable, "{}", fmt::join(report.wait_reasons(), "; "));
 }
 
 // Owns what the Node takes from the operating system.
@@ -116,8 +112,8 @@ class NodeProcess {
                  getpid(), fmt::join(node_.roles, ","), environment.server_runtimes.size());
     Node node(std::move(options), std::move(environment));
     const auto metrics_server = MetricsServer::start(
-        config_, metrics_host, node_.port + get_value(Service::metrics),
-        [&] { return check_health(node); }, tls_ ? &tls_->get_revocations() : nullptr);
+        format_address(metrics_host, node_.port + get_value(Service::metrics)), tls_.get(),
+        [&] { return run_on(*runtime_, tasks_, [&node] { return check_health(node); }); });
     runtime_->post([this, &node] { tasks_.spawn(remove_unused_confirmation(node)); });
     const Status status =
         metrics_server.ok() ? runtime_->run(node.wait_for_failure()) : metrics_server.status();
@@ -371,6 +367,11 @@ class NodeProcess {
       VARVE_ASSIGN_OR_RETURN(environment.server_runtimes.emplace_back(),
                              start_loop(fmt::format("varve-server-{}", index)));
     }
+    if (count > 0) {
+      // Its heap stays small, so it is not committed in advance.
+      VARVE_ASSIGN_OR_RETURN(threads_.emplace_back(), LoopThread::start("varve-admin"));
+      environment.admin_runtime = &threads_.back()->get_runtime();
+    }
     // On a lightly loaded node, a write then involves no other thread.
     if (count > 0) {
       environment.log_runtime = environment.server_runtimes.front();
@@ -382,16 +383,6 @@ class NodeProcess {
                              start_loop(fmt::format("varve-upload-{}", index)));
     }
     return environment;
-  }
-
-  // Called on a thread of the MetricsServer.
-  Status check_health(Node& node) {
-    std::promise<Status> health;
-    std::future<Status> result = health.get_future();
-    runtime_->post([this, &node, health = std::move(health)]() mutable {
-      tasks_.spawn(report_health(node, std::move(health)));
-    });
-    return result.get();
   }
 
   const ClusterConfig& config_;

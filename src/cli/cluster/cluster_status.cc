@@ -66,6 +66,10 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::NodeStatus&
       {"data_directory", directories.empty() ? Json() : Json(directories.front())},
       {"data_directories", directories},
       {"nbd_address", node.nbd_address().empty() ? Json() : Json(node.nbd_address())},
+      {"api_url", node.nbd_address().empty()
+                      ? Json()
+                      : Json(fmt::format("{}://{}", config.is_plaintext ? "http" : "https",
+                                         node::derive_api_address(node.nbd_address())))},
       {"failure_domain", node.failure_domain()},
       {"controller", report.is_controller()},
       {"drained", node.is_drained()},

@@ -104,7 +104,7 @@ Status run_unblock(const GlobalOptions& options, const UnblockArguments& argumen
         options, [&](Session& session) { return unblock_cluster(session, arguments, origins); }));
   }
   print_result(
-      options.is_json, {{"name", arguments.name}, {"unblocked_origins", origins}},
+      options.is_json, {{"name", get_local_name(arguments.name)}, {"unblocked_origins", origins}},
       origins.empty()
           ? fmt::format("No origin of '{}' was blocked {}", arguments.name,
                         arguments.gateway_address

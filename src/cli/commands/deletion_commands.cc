@@ -22,7 +22,7 @@ Task<Status> run_delete(Session& session, const DeletionArguments& arguments) {
   deletion.set_is_forced(arguments.is_forced);
   VARVE_CO_RETURN_IF_ERROR(
       co_await run_with_progress("Applying the change", session.admin.apply_change(change)));
-  Json value{{"name", arguments.name}};
+  Json value{{"name", get_local_name(arguments.name)}};
   std::string text =
       fmt::format("Deleted {0}; `varve {1} undelete {0}` reverts that until its retention ends",
                   arguments.name, arguments.is_image ? "image" : "disk");
@@ -35,7 +35,7 @@ Task<Status> run_undelete(Session& session, const DeletionArguments& arguments) 
   admin::Change change;
   arguments.is_image ? change.set_undelete_image(arguments.name)
                      : change.set_undelete_disk(arguments.name);
-  return apply_and_print(session, std::move(change), {{"name", arguments.name}},
+  return apply_and_print(session, std::move(change), {{"name", get_local_name(arguments.name)}},
                          "Undeleted " + arguments.name);
 }
 
@@ -44,7 +44,7 @@ Task<Status> run_purge(Session& session, const DeletionArguments& arguments) {
   arguments.is_image ? change.set_purge_image(arguments.name)
                      : change.set_purge_disk(arguments.name);
   if (arguments.is_damaged) change.set_discard_disk(arguments.name);
-  return apply_and_print(session, std::move(change), {{"name", arguments.name}},
+  return apply_and_print(session, std::move(change), {{"name", get_local_name(arguments.name)}},
                          "Purged " + arguments.name);
 }
 

@@ -1,11 +1,23 @@
 // The `varve disk` commands that manage disks. Those on history are in history_commands.cc.
 
+#include <absl/strings/str_split.h>
+
+#include "api/service/labels.h"
 #include "cli/command.h"
 #include "cli/report/disk_output.h"
 #include "cli/transfer/disk_transfer.h"
 
 namespace varve::cli {
 namespace {
+
+Result<disk::LabelList> parse_labels(const std::string& text) {
+  google::protobuf::Map<std::string, std::string> labels;
+  for (const absl::string_view item : absl::StrSplit(text, ',', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> parts = absl::StrSplit(item, absl::MaxSplits('=', 1));
+    labels[parts.first] = parts.second;
+  }
+  return api::convert_labels(labels);
+}
 
 struct NameArguments {
   std::string name;
@@ -16,6 +28,9 @@ struct CreateArguments {
   std::optional<uint64_t> size_bytes;
   admin::Version source;
   std::optional<Duration> retention;
+  uint64_t max_iops = 0;
+  uint64_t max_bytes_per_second = 0;
+  std::optional<disk::LabelList> labels;
   bool is_shared = false;
 };
 
@@ -23,6 +38,9 @@ Task<Status> run_create(Session& session, const CreateArguments& arguments) {
   admin::NewDisk disk;
   disk.set_name(arguments.name);
   disk.set_is_shared(arguments.is_shared);
+  disk.set_max_iops(arguments.max_iops);
+  disk.set_max_bytes_per_second(arguments.max_bytes_per_second);
+  if (arguments.labels) *disk.mutable_label_list() = *arguments.labels;
   if (arguments.retention) disk.set_retention_ns(arguments.retention->count());
   if (arguments.size_bytes) {
     disk.set_size_bytes(*arguments.size_bytes);
@@ -45,6 +63,11 @@ void add_create_command(CommandLine& command_line, CLI::App& group) {
   add_version_option(source, "--from", arguments.source, "The image or disk to clone");
   add_parsed_option(app, "--retention", "DURATION", arguments.retention, parse_retention,
                     "How long each write stays restorable (default: the cluster's)");
+  add_parsed_option(app, "--max-iops", "N", arguments.max_iops, parse_unsigned,
+                    "Requests per second (default: the source's limit, within the quota)");
+  add_parsed_option(app, "--max-bandwidth", "SIZE", arguments.max_bytes_per_second, parse_size,
+                    "Bytes per second (default: the source's limit, within the quota)");
+  add_parsed_option(app, "--labels", "KEY=VALUE,...", arguments.labels, parse_labels, "Its labels");
   app.add_flag("--shared", arguments.is_shared, "Accept several writers at once");
 }
 
@@ -78,7 +101,7 @@ Task<Status> run_export(Session& session, const ExportArguments& arguments) {
       co_await export_disk(session, arguments.version, arguments.output_path));
   if (uses_stdout) co_return Status();
   print_result(session.is_json,
-               {{"name", arguments.version.name()},
+               {{"name", get_local_name(arguments.version.name())},
                 {"sequence", summary.sequence},
                 {"path", arguments.output_path},
                 {"size_bytes", summary.size_bytes}},
@@ -119,6 +142,7 @@ struct SetArguments {
   std::optional<Duration> retention;
   std::optional<uint64_t> max_iops;
   std::optional<uint64_t> max_bytes_per_second;
+  std::optional<disk::LabelList> labels;
 };
 
 Task<Status> run_set(Session& session, const SetArguments& arguments) {
@@ -126,22 +150,25 @@ Task<Status> run_set(Session& session, const SetArguments& arguments) {
   admin::ChangeSettings& settings = *change.mutable_change_settings();
   settings.set_name(arguments.name);
   if (arguments.retention) settings.set_retention_ns(arguments.retention->count());
+  if (arguments.labels) *settings.mutable_label_list() = *arguments.labels;
   if (arguments.max_iops) settings.set_max_iops(*arguments.max_iops);
   if (arguments.max_bytes_per_second) {
     settings.set_max_bytes_per_second(*arguments.max_bytes_per_second);
   }
-  return apply_and_print(session, std::move(change), {{"name", arguments.name}},
+  return apply_and_print(session, std::move(change), {{"name", get_local_name(arguments.name)}},
                          "Changed the settings of " + arguments.name);
 }
 
 void add_set_command(CommandLine& command_line, CLI::App& group) {
   auto [app, arguments] =
       command_line.add_command(group,
-                               {"set", "Change a disk's retention or rate limits",
+                               {"set", "Change a disk's retention, rate limits or labels",
                                 "varve disk set web-1 --retention 7d --max-iops 5000"},
                                run_set);
   add_disk_option(app, "name", arguments.name, "The disk");
-  CLI::App& settings = *app.add_option_group("Settings")->require_option(1, 3);
+  CLI::App& settings = *app.add_option_group("Settings")->require_option(1, 4);
+  add_parsed_option(settings, "--labels", "KEY=VALUE,...", arguments.labels, parse_labels,
+                    "Replace all its labels");
   add_parsed_option(settings, "--retention", "DURATION", arguments.retention, parse_retention,
                     "A shorter retention applies only to later writes");
   add_parsed_option(settings, "--max-iops", "N", arguments.max_iops, parse_unsigned,
@@ -160,7 +187,7 @@ Task<Status> run_move(Session& session, const MoveArguments& arguments) {
   change.mutable_move()->set_name(arguments.name);
   change.mutable_move()->set_node_id(get_value(arguments.node_id));
   return apply_and_print(session, std::move(change),
-                         {{"name", arguments.name}, {"owner", arguments.node_id}},
+                         {{"name", get_local_name(arguments.name)}, {"owner", arguments.node_id}},
                          fmt::format("Moved {} to node {}", arguments.name, arguments.node_id));
 }
 
@@ -174,7 +201,8 @@ Task<Status> run_resize(Session& session, const ResizeArguments& arguments) {
   change.mutable_resize()->set_name(arguments.name);
   change.mutable_resize()->set_size_bytes(arguments.size_bytes);
   return apply_and_print(
-      session, std::move(change), {{"name", arguments.name}, {"size_bytes", arguments.size_bytes}},
+      session, std::move(change),
+      {{"name", get_local_name(arguments.name)}, {"size_bytes", arguments.size_bytes}},
       fmt::format("Resized {} to {}", arguments.name, format_size(arguments.size_bytes)));
 }
 

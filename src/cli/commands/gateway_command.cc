@@ -63,12 +63,9 @@ Result<std::unique_ptr<node::MetricsServer>> start_metrics_server(const std::str
   if (colon_index == std::string::npos || colon_index == 0 || !port.ok()) {
     return make_error(StatusCode::kInvalidArgument, "--metrics '{}' is not HOST:PORT", address);
   }
-  std::string host = address.substr(0, colon_index);
-  std::erase_if(host, [](char character) { return character == '[' || character == ']'; });
   // A client's certificate is not valid for a server, and the metrics name no disk.
-  node::ClusterConfig config;
-  config.is_plaintext = true;
-  return node::MetricsServer::start(config, host, *port, [] { return Status(); });
+  return node::MetricsServer::start(address, /*tls=*/nullptr,
+                                    []() -> Task<Status> { co_return Status(); });
 }
 
 bool is_local_address(std::string_view address) {

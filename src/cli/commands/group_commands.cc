@@ -2,35 +2,25 @@
 
 #include <fmt/ranges.h>
 
+#include "api/json_codec.h"
+#include "api/service/presentation.h"
 #include "cli/command.h"
 #include "cli/output.h"
 
 namespace varve::cli {
 namespace {
 
-std::string_view get_state_name(admin::GroupMember::State state) {
-  if (state == admin::GroupMember::LIVE) return "live";
-  return state == admin::GroupMember::DELETED ? "deleted" : "purged";
-}
-
 Json convert_to_json(const admin::Group& group) {
-  Json disks = Json::array();
-  for (const admin::GroupMember& member : group.members()) {
-    const bool is_purged = member.state() == admin::GroupMember::PURGED;
-    disks.push_back({{"name", member.name()},
-                     {"id", fmt::format("{:016x}", member.disk_id())},
-                     {"size_bytes", is_purged ? Json() : Json(member.size_bytes())},
-                     {"state", get_state_name(member.state())}});
-  }
-  return {{"name", group.name()}, {"disks", std::move(disks)}};
+  return api::convert_to_json(api::present_group(group));
 }
 
 std::string format_members(const admin::Group& group) {
+  const v1::Group message = api::present_group(group);
   std::vector<std::string> names;
-  for (const admin::GroupMember& member : group.members()) {
-    names.push_back(member.state() == admin::GroupMember::LIVE
+  for (const v1::GroupMember& member : message.disks()) {
+    names.push_back(member.state() == "live"
                         ? member.name()
-                        : fmt::format("{} ({})", member.name(), get_state_name(member.state())));
+                        : fmt::format("{} ({})", member.name(), member.state()));
   }
   return fmt::format("{}", fmt::join(names, ", "));
 }
@@ -57,7 +47,7 @@ Task<Status> run_change(Session& session, const ChangeArguments& arguments) {
   VARVE_CO_RETURN_IF_ERROR(co_await session.admin.apply_change(std::move(change)));
   if (arguments.action == admin::ChangeGroup::DELETE) {
     print_result(
-        session.is_json, {{"name", arguments.name}},
+        session.is_json, {{"name", get_local_name(arguments.name)}},
         fmt::format("Deleted group {}; its disks and their snapshots remain", arguments.name));
     co_return Status();
   }

@@ -2,116 +2,28 @@
 
 #include <cmath>
 
+#include "api/json_codec.h"
+#include "api/service/presentation.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "cli/report/encryption_burst.h"
-#include "disk/catalog/disk_point.h"
-#include "runtime/combinators.h"
 
 namespace varve::cli {
 namespace {
 
 constexpr int max_bar_width = 24;
-constexpr size_t max_concurrent_member_count = 8;
 
 struct TimelineArguments {
   admin::Range range;
-  uint32_t bucket_count = 24;
+  uint32_t bucket_count = api::default_timeline_row_count;
 };
-
-struct MemberBurst {
-  std::string disk_name;
-  Burst burst;
-  int64_t restore_time_ns = 0;
-};
-
-Task<Result<Timeline>> read_buckets(Session& session, admin::Query query) {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto response,
-                            co_await session.admin.run_query(std::move(query)));
-  co_return Timeline(response.buckets().begin(), response.buckets().end());
-}
-
-// The other members' compressible writes could hide a burst in the sums.
-Task<Result<std::vector<Burst>>> find_member_bursts(Session& session, std::string qualified_name,
-                                                    const Timeline& timeline) {
-  const auto read_interval = [&](int64_t from_time_ns, int64_t to_time_ns, uint32_t bucket_count) {
-    admin::Query query;
-    admin::ReadTimeline& request = *query.mutable_read_timeline();
-    request.mutable_range()->set_name(qualified_name);
-    request.mutable_range()->mutable_first()->set_time_ns(from_time_ns);
-    request.mutable_range()->mutable_last()->set_time_ns(to_time_ns);
-    request.set_bucket_count(bucket_count);
-    return read_buckets(session, std::move(query));
-  };
-  VARVE_CO_ASSIGN_OR_RETURN(Timeline overview,
-                            co_await read_interval(timeline.front().start_time_ns(),
-                                                   timeline.back().end_time_ns() - 1, 1));
-  co_return co_await find_bursts(std::move(overview), read_interval);
-}
-
-Task<Result<std::vector<MemberBurst>>> find_group_bursts(Session& session, std::string name,
-                                                         const Timeline& timeline) {
-  std::vector<MemberBurst> bursts;
-  if (timeline.empty()) co_return bursts;
-  admin::Query query;
-  query.set_list_groups(std::move(name));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await session.admin.run_query(query));
-  const auto& members = response.groups(0).members();
-  int64_t oldest_time_ns = 0;  // At which every member can be restored.
-  const auto add_bursts = [&](size_t index) -> Task<Status> {
-    const admin::GroupMember& member = members[static_cast<int>(index)];
-    const std::string disk_name = disk::format_qualified_name(member.name(), member.disk_id());
-    VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await session.admin.describe_disk(disk_name));
-    oldest_time_ns = std::max(oldest_time_ns, details.oldest_time_ns());
-    VARVE_CO_ASSIGN_OR_RETURN(const auto found,
-                              co_await find_member_bursts(session, disk_name, timeline));
-    for (const Burst& burst : found) bursts.push_back({member.name(), burst});
-    co_return Status();
-  };
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await for_each_concurrently(members.size(), max_concurrent_member_count, add_bursts));
-  for (MemberBurst& entry : bursts) {
-    entry.restore_time_ns =
-        std::max(oldest_time_ns, entry.burst.start_time_ns - guest_write_back_delay.count());
-  }
-  std::ranges::sort(bursts, {}, [](const MemberBurst& entry) {
-    return std::tie(entry.burst.start_time_ns, entry.disk_name);
-  });
-  co_return bursts;
-}
-
-bool overlaps_burst(const admin::TimelineBucket& bucket, const std::vector<MemberBurst>& bursts) {
-  return std::ranges::any_of(bursts, [&](const MemberBurst& entry) {
-    return entry.burst.start_time_ns < bucket.end_time_ns() &&
-           bucket.start_time_ns() < entry.burst.end_time_ns;
-  });
-}
-
-Json convert_to_json(const Timeline& timeline, const std::vector<MemberBurst>& bursts) {
-  Json value{{"buckets", Json::array()}, {"bursts", Json::array()}};
-  for (const admin::TimelineBucket& bucket : timeline) {
-    value["buckets"].push_back({{"start_time", format_time_ns(bucket.start_time_ns())},
-                                {"end_time", format_time_ns(bucket.end_time_ns())},
-                                {"entry_count", bucket.entry_count()},
-                                {"written_bytes", bucket.written_bytes()},
-                                {"compressed_bytes", bucket.compressed_bytes()},
-                                {"incompressible_burst", overlaps_burst(bucket, bursts)}});
-  }
-  for (const MemberBurst& entry : bursts) {
-    value["bursts"].push_back({{"disk", entry.disk_name},
-                               {"start_time", format_time_ns(entry.burst.start_time_ns)},
-                               {"incompressible_bytes", entry.burst.incompressible_bytes},
-                               {"restore_time", format_time_ns(entry.restore_time_ns)}});
-  }
-  return value;
-}
 
 double compute_write_rate(const admin::TimelineBucket& bucket) {
   return 1e9 * bucket.written_bytes() /
          std::max<int64_t>(1, bucket.end_time_ns() - bucket.start_time_ns());
 }
 
-void print_chart(const Timeline& timeline, const std::vector<MemberBurst>& bursts) {
+void print_chart(const api::TimelineReport& report) {
+  const api::Timeline& timeline = report.buckets;
   double peak_rate = 1;
   for (const auto& bucket : timeline) peak_rate = std::max(peak_rate, compute_write_rate(bucket));
   print_line(fmt::format("{:<24}  {:>12}  {:>12}", "TIME", "WRITE RATE", "COMPRESSIBLE"));
@@ -119,9 +31,9 @@ void print_chart(const Timeline& timeline, const std::vector<MemberBurst>& burst
     std::string row = format_time_ns(bucket.start_time_ns()).substr(0, 23) + "Z";
     const double rate = compute_write_rate(bucket);
     if (rate > 0) {
-      const bool is_burst = overlaps_burst(bucket, bursts);
+      const bool is_burst = report.overlaps_burst(bucket);
       row += fmt::format("  {:>12}  {:>11.0f}%  ", format_size(rate) + "/s",
-                         100 * compute_compressibility(bucket));
+                         100 * api::compute_compressibility(bucket));
       for (int width = 0; width < std::ceil(max_bar_width * (rate / peak_rate)); ++width)
         row += is_burst ? "█" : "░";
       if (is_burst) row += " !";
@@ -130,39 +42,36 @@ void print_chart(const Timeline& timeline, const std::vector<MemberBurst>& burst
   }
 }
 
-void print_bursts(const std::string& name, const std::vector<MemberBurst>& bursts) {
+void print_bursts(const std::string& name, const std::vector<api::Burst>& bursts) {
   print_line(
       "\n! marks bursts of incompressible writes, such as encrypted files, archives and video.\n");
   std::vector<TableRow> rows{{"BURST", "DISK", "SIZE",
                               fmt::format("TO INSPECT THE STATE UP TO {} EARLIER",
-                                          format_duration(guest_write_back_delay))}};
-  for (const MemberBurst& entry : bursts) {
-    rows.push_back({format_time_ns(entry.burst.start_time_ns), entry.disk_name,
-                    format_size(entry.burst.incompressible_bytes),
+                                          format_duration(api::guest_write_back_delay))}};
+  for (const api::Burst& burst : bursts) {
+    rows.push_back({format_time_ns(burst.start_time_ns), burst.disk_name,
+                    format_size(burst.incompressible_bytes),
                     fmt::format("varve group restore {0} --time {1} --as {0}-{2}", name,
-                                format_time_ns(entry.restore_time_ns), rows.size())});
+                                format_time_ns(burst.restore_time_ns), rows.size())});
   }
   print_table(rows);
 }
 
 Task<Status> run_timeline(Session& session, const TimelineArguments& arguments) {
   const std::string& name = arguments.range.name();
-  admin::Query query;
-  *query.mutable_read_group_timeline()->mutable_range() = arguments.range;
-  query.mutable_read_group_timeline()->set_bucket_count(arguments.bucket_count);
   VARVE_CO_ASSIGN_OR_RETURN(
-      const Timeline timeline,
-      co_await run_with_progress("Reading the history", read_buckets(session, query)));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto bursts,
-      co_await run_with_progress("Finding bursts", find_group_bursts(session, name, timeline)));
+      const api::TimelineReport report,
+      co_await run_with_progress(
+          "Reading the history",
+          api::report_group_timeline(session.get_query_function(), arguments.range,
+                                     arguments.bucket_count)));
   if (session.is_json) {
-    print_json(convert_to_json(timeline, bursts));
-  } else if (timeline.empty()) {
+    print_json(api::convert_to_json(api::present_group_timeline(report)));
+  } else if (report.buckets.empty()) {
     print_line(name + " has no writes in this range");
   } else {
-    print_chart(timeline, bursts);
-    if (!bursts.empty()) print_bursts(name, bursts);
+    print_chart(report);
+    if (!report.bursts.empty()) print_bursts(name, report.bursts);
   }
   co_return Status();
 }

@@ -1,12 +1,11 @@
 // The `varve disk` commands that read or apply history.
 
-#include "base/operation.h"
+#include "api/service/presentation.h"
 #include "cli/command.h"
 #include "cli/commands/operation_client.h"
 #include "cli/report/attachment_output.h"
 #include "cli/report/disk_output.h"
 #include "cli/report/timeline_chart.h"
-#include "runtime/combinators.h"
 
 namespace varve::cli {
 namespace {
@@ -23,22 +22,6 @@ void add_range_options(CLI::App& app, admin::Range& range, const std::string& fi
   };
   add_point_options(select_group("Start"), "from-", *range.mutable_first(), first_description);
   add_point_options(select_group("End"), "to-", *range.mutable_last(), last_description);
-}
-
-std::string_view get_operation_name(uint32_t operation) {
-  switch (static_cast<Operation>(operation)) {
-    case Operation::write:
-      return "write";
-    case Operation::trim:
-      return "trim";
-    case Operation::write_zeroes:
-      return "write_zeroes";
-    case Operation::restore:
-      return "restore";
-    case Operation::resize:
-      return "resize";
-  }
-  return "unknown";
 }
 
 // Passes each page of query to handle_page. request is the ReadHistory inside query.
@@ -63,7 +46,7 @@ Task<Status> run_log(Session& session, const RangeArguments& arguments) {
     for (const admin::LogEntry& entry : page.entries()) {
       print_line(fmt::format(R"({{"sequence":{},"time":"{}","op":"{}","offset":{},"length":{}}})",
                              entry.sequence(), format_time_ns(entry.time_ns()),
-                             get_operation_name(entry.operation()), entry.offset(),
+                             api::get_operation_name(entry.operation()), entry.offset(),
                              entry.length()));
     }
   });
@@ -106,74 +89,17 @@ Task<Status> run_diff(Session& session, const RangeArguments& arguments) {
 
 struct TimelineArguments {
   admin::Range range;
-  uint32_t bucket_count = 24;
+  uint32_t bucket_count = api::default_timeline_row_count;
 };
 
-Task<Result<Timeline>> read_timeline(Session& session, admin::Range range, uint32_t bucket_count) {
-  admin::Query query;
-  *query.mutable_read_timeline()->mutable_range() = std::move(range);
-  query.mutable_read_timeline()->set_bucket_count(bucket_count);
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const admin::QueryResponse response,
-      co_await run_with_progress("Reading the history", session.admin.run_query(query)));
-  co_return Timeline(response.buckets().begin(), response.buckets().end());
-}
-
-// Selects the oldest state for a burst that starts too soon after it. While the time before the
-// burst is ambiguous, its distance doubles, which ends at the start of the history at the latest.
-Task<Status> set_restore_sequence(Session& session, std::string name, Burst& burst) {
-  admin::Query query;
-  query.mutable_resolve_version()->set_name(name);
-  Result<admin::QueryResponse> response;
-  for (Duration distance = guest_write_back_delay;; distance *= 2) {
-    const int64_t time_ns = burst.start_time_ns - distance.count();
-    query.mutable_resolve_version()->mutable_point()->set_time_ns(time_ns);
-    response = co_await session.admin.run_query(query);
-    if (!absl::IsFailedPrecondition(response.status()) || time_ns < 0) break;
-  }
-  if (response.ok()) burst.restore_sequence = response->sequence();
-  if (!absl::IsOutOfRange(response.status())) co_return response.status();
-  VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await session.admin.describe_disk(name));
-  burst.restore_sequence = details.oldest_sequence();
-  co_return Status();
-}
-
-// The query for a timeline accepts any time, since its buckets follow the recorded timestamps.
-Task<Status> check_range_times(Session& session, admin::Range range, int64_t oldest_time_ns) {
-  const std::array points{range.first(), range.last()};
-  for (const admin::Point& point : points) {
-    if (!point.has_time_ns() || point.time_ns() <= oldest_time_ns) continue;
-    admin::Query query;
-    query.mutable_resolve_version()->set_name(range.name());
-    *query.mutable_resolve_version()->mutable_point() = point;
-    const Status status = (co_await session.admin.run_query(query)).status();
-    if (!absl::IsOutOfRange(status)) VARVE_CO_RETURN_IF_ERROR(status);
-  }
-  co_return Status();
-}
-
 Task<Status> run_timeline(Session& session, const TimelineArguments& arguments) {
-  constexpr size_t max_concurrent_query_count = 16;
-  admin::Range whole_range = arguments.range;
-  VARVE_CO_ASSIGN_OR_RETURN(const auto disk,
-                            co_await session.admin.describe_disk(whole_range.name()));
-  whole_range.set_name(disk.qualified_name());
-  VARVE_CO_RETURN_IF_ERROR(co_await check_range_times(session, whole_range, disk.oldest_time_ns()));
-  VARVE_CO_ASSIGN_OR_RETURN(const Timeline timeline,
-                            co_await read_timeline(session, whole_range, arguments.bucket_count));
-  const auto read_interval = [&](int64_t from_time_ns, int64_t to_time_ns, uint32_t bucket_count) {
-    admin::Range range = whole_range;
-    range.mutable_first()->set_time_ns(from_time_ns);
-    range.mutable_last()->set_time_ns(to_time_ns);
-    return read_timeline(session, std::move(range), bucket_count);
-  };
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Burst> bursts,
-                            co_await find_bursts(timeline, read_interval));
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await for_each_concurrently(bursts.size(), max_concurrent_query_count, [&](size_t index) {
-        return set_restore_sequence(session, whole_range.name(), bursts[index]);
-      }));
-  print_timeline(arguments.range.name(), timeline, bursts, session.is_json);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const api::TimelineReport report,
+      co_await run_with_progress(
+          "Reading the history",
+          api::report_disk_timeline(session.get_query_function(), arguments.range,
+                                    arguments.bucket_count)));
+  print_timeline(arguments.range.name(), report, session.is_json);
   co_return Status();
 }
 
@@ -214,7 +140,7 @@ Task<> print_sequence(Session& session, std::string name, std::string summary, u
     text += fmt::format("\nTo undo: varve disk restore {} --sequence {} --in-place", name,
                         sequence - 1);
   }
-  Json value{{"name", name}, {"last_sequence", sequence}};
+  Json value{{"name", get_local_name(name)}, {"last_sequence", sequence}};
   co_await add_revocation_effects(session, name, value, text);
   print_result(session.is_json, value, text);
 }
@@ -231,7 +157,7 @@ Task<Status> apply_and_print_sequence(Session& session, admin::Change change, st
 
 Task<Status> restore_snapshot_in_place(Session& session, const RestoreArguments& arguments) {
   disk::OperationRequest request;
-  *request.mutable_restore_list()->add_members() = make_restore_member(arguments.version, "");
+  *request.mutable_restore_list()->add_members() = api::make_restore_member(arguments.version, "");
   request.set_is_forced(arguments.is_forced);
   VARVE_CO_ASSIGN_OR_RETURN(const disk::OperationResult result,
                             co_await run_operation(session, std::move(request)));

@@ -61,6 +61,18 @@ Task<Status> run_create(Session& session, const admin::NewDisk& image) {
   return create_and_print_disk(session, image);
 }
 
+template <bool is_published>
+Task<Status> run_publish(Session& session, const std::string& name) {
+  admin::Change change;
+  change.mutable_change_image()->set_name(name);
+  change.mutable_change_image()->set_is_published(is_published);
+  return apply_and_print(session, std::move(change),
+                         {{"name", get_local_name(name)}, {"published", is_published}},
+                         is_published ? fmt::format("Every project can now clone {}/{}",
+                                                    get_project_name(name), get_local_name(name))
+                                      : fmt::format("Only its own project can now clone {}", name));
+}
+
 Task<Status> run_list(Session& session, const bool& are_deleted) {
   admin::ListDisks filter;
   filter.set_are_images(true);
@@ -105,6 +117,15 @@ void add_image_commands(CommandLine& command_line) {
       command_line.add_command(group, {"list", "List images", "varve image list"}, run_list);
   list.app.add_flag("--deleted", list.arguments,
                     "List the deleted images that can still be undeleted");
+  auto publish = command_line.add_command(
+      group, {"publish", "Let every project clone an image", "varve image publish debian-12"},
+      run_publish<true>);
+  add_disk_option(publish.app, "name", publish.arguments, "The image");
+  auto unpublish = command_line.add_command(
+      group,
+      {"unpublish", "Revert `image publish`; the clones remain", "varve image unpublish debian-12"},
+      run_publish<false>);
+  add_disk_option(unpublish.app, "name", unpublish.arguments, "The image");
   add_deletion_commands(command_line, group, /*is_image=*/true);
 }
 

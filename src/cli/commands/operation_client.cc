@@ -5,6 +5,8 @@
 #include <atomic>
 #include <csignal>
 
+#include "api/json_codec.h"
+#include "api/service/presentation.h"
 #include "disk/catalog/operation_records.h"
 #include "runtime/combinators.h"
 
@@ -58,17 +60,6 @@ std::string format_undo_line(const disk::MemberResult& member) {
 
 }  // namespace
 
-disk::RestoreMember make_restore_member(const admin::Version& source, const std::string& new_name) {
-  disk::RestoreMember member;
-  member.set_source_name(source.name());
-  member.set_new_name(new_name);
-  const admin::Point& point = source.point();
-  if (point.has_sequence()) member.set_sequence(point.sequence());
-  if (point.has_time_ns()) member.set_time_ns(point.time_ns());
-  if (point.has_snapshot()) member.set_snapshot(point.snapshot());
-  return member;
-}
-
 std::string make_operation_id(Session& session) {
   return fmt::format("{:016x}", session.runtime.get_random());
 }
@@ -97,7 +88,7 @@ Task<Result<disk::OperationResult>> run_operation(Session& session,
   VARVE_CO_ASSIGN_OR_RETURN(
       const disk::OperationReport report,
       co_await wait_for_operation(session, make_operation_id(session), std::move(request)));
-  VARVE_CO_RETURN_IF_ERROR(get_abort_cause(report.record()));
+  VARVE_CO_RETURN_IF_ERROR(api::get_abort_cause(report.record()));
   co_return report.result();
 }
 
@@ -108,17 +99,8 @@ Task<Result<disk::OperationReport>> read_operation(Session& session, std::string
   co_return std::move(*response.mutable_operation());
 }
 
-Status get_abort_cause(const disk::OperationRecord& record) {
-  const Status status = disk::get_abort_status(record);
-  const auto code = static_cast<StatusCode>(record.status_code());
-  // The outcome of the operation is known, even if that of one of its steps was not.
-  return status.ok() || code == StatusCode::kUnknown ? status : Status(code, status.message());
-}
-
-Json convert_to_json(const disk::MemberResult& member) {
-  Json value{{"name", member.name()}, {"last_sequence", member.last_sequence()}};
-  if (member.last_sequence() != 0) value["undo"] = format_undo_line(member);
-  return value;
+Json convert_to_json(const Session& session, const disk::MemberResult& member) {
+  return api::convert_to_json(api::present_restored_disk(member, session.project_name));
 }
 
 std::string format_operation_result(const disk::OperationResult& result) {

@@ -6,8 +6,6 @@
 // Runs operations, the changes of several disks that the cluster applies wholly or not at all.
 namespace varve::cli {
 
-// new_name is empty for a restore in place.
-disk::RestoreMember make_restore_member(const admin::Version& source, const std::string& new_name);
 std::string make_operation_id(Session& session);
 
 // Returns the report once the operation is decided, also if the node that ran it has failed.
@@ -18,11 +16,8 @@ Task<Result<disk::OperationReport>> wait_for_operation(Session& session, std::st
 // Like wait_for_operation with a new id, but an abort is an error too.
 Task<Result<disk::OperationResult>> run_operation(Session& session, disk::OperationRequest request);
 Task<Result<disk::OperationReport>> read_operation(Session& session, std::string id);
-// Returns the cause of an abort with its own code.
-Status get_abort_cause(const disk::OperationRecord& record);
-
 // {"name", "last_sequence"}, and for a restore in place "undo".
-Json convert_to_json(const disk::MemberResult& member);
+Json convert_to_json(const Session& session, const disk::MemberResult& member);
 // Returns one line per member, and the command that undoes the restores in place.
 std::string format_operation_result(const disk::OperationResult& result);
 // Warns of the members whose common time holds only within the clock error.

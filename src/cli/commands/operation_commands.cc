@@ -24,10 +24,10 @@ Task<Status> run_show(Session& session, const OperationArguments& arguments) {
     value["state"] = "committed";
     Json& disks = value["disks"] = Json::array();
     for (const disk::MemberResult& member : report.result().members())
-      disks.push_back(convert_to_json(member));
+      disks.push_back(convert_to_json(session, member));
     text = fmt::format("Operation {} is committed\n{}", arguments.id,
                        format_operation_result(report.result()));
-  } else if (const Status cause = get_abort_cause(record); !cause.ok()) {
+  } else if (const Status cause = api::get_abort_cause(record); !cause.ok()) {
     value["state"] = "aborted";
     value.update(convert_error_to_json(cause));
     text = fmt::format("Operation {} is aborted, and {}", arguments.id, cause);

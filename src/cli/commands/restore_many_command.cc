@@ -49,7 +49,7 @@ Task<Status> run_restore_many(Session& session, const RestoreManyArguments& argu
   request.set_is_forced(arguments.is_forced);
   for (const Restore& restore : restores) {
     *request.mutable_restore_list()->add_members() =
-        make_restore_member(restore.version, restore.new_name);
+        api::make_restore_member(restore.version, restore.new_name);
   }
   std::signal(SIGPIPE, SIG_IGN);
   const std::string id = make_operation_id(session);
@@ -75,7 +75,7 @@ Task<Status> run_restore_many(Session& session, const RestoreManyArguments& argu
   warn_of_unordered_members(result, session.is_json);
   std::string effects;
   for (const disk::MemberResult& member : result.members()) {
-    Json value = convert_to_json(member);
+    Json value = convert_to_json(session, member);
     if (member.has_named_attachment())
       co_await add_revocation_effects(session, member.name(), value, effects);
     if (session.is_json) print_json(value);

@@ -1,5 +1,7 @@
 // The `varve snapshot` commands, and `varve group snapshot` and `restore`.
 
+#include "api/json_codec.h"
+#include "api/service/presentation.h"
 #include "cli/command.h"
 #include "cli/commands/operation_client.h"
 #include "cli/report/attachment_output.h"
@@ -16,17 +18,7 @@ struct SnapshotArguments {
 };
 
 Json convert_snapshot_to_json(const disk::SnapshotRecord& snapshot) {
-  Json value{{"disk", snapshot.disk_name()},
-             {"name", snapshot.name()},
-             {"id", fmt::format("{:016x}", snapshot.id())},
-             {"sequence", snapshot.sequence()},
-             {"size_bytes", snapshot.size_bytes()},
-             {"created_at", format_time_ns(snapshot.created_at_ns())}};
-  if (snapshot.is_deleted()) {
-    value["deleted_at"] = format_time_ns(snapshot.deleted_at_ns());
-    value["retained_until"] = format_time_ns(snapshot.end_time_ns());
-  }
-  return value;
+  return api::convert_to_json(api::present_snapshot(snapshot));
 }
 
 std::string describe_new_snapshot(const disk::SnapshotRecord& snapshot) {
@@ -73,7 +65,7 @@ Task<Status> run_delete(Session& session, const SnapshotArguments& arguments) {
   change.mutable_delete_snapshot()->set_disk_name(disk_name);
   change.mutable_delete_snapshot()->set_name(arguments.name);
   return apply_and_print(
-      session, std::move(change), {{"disk", disk_name}, {"name", arguments.name}},
+      session, std::move(change), {{"disk", get_local_name(disk_name)}, {"name", arguments.name}},
       fmt::format("Deleted {}@{}{}; it can be read and restored for the disk's retention",
                   disk_name, disk::snapshot_point_prefix, arguments.name));
 }
@@ -85,12 +77,13 @@ Task<Status> run_group_snapshot(Session& session, const SnapshotArguments& argum
   VARVE_CO_ASSIGN_OR_RETURN(
       const admin::ChangeResponse response,
       co_await run_with_progress("Creating the snapshots", session.admin.apply_change(change)));
-  Json value{{"group", arguments.source.name()}, {"name", arguments.name}};
-  for (const disk::SnapshotRecord& snapshot : response.snapshots()) {
-    value["snapshots"].push_back(convert_snapshot_to_json(snapshot));
-    if (!session.is_json) print_line(describe_new_snapshot(snapshot));
+  if (session.is_json) {
+    print_json(
+        api::convert_to_json(api::present_group_snapshot(arguments.source.name(), response)));
+  } else {
+    for (const disk::SnapshotRecord& snapshot : response.snapshots())
+      print_line(describe_new_snapshot(snapshot));
   }
-  if (session.is_json) print_json(value);
   co_return Status();
 }
 
@@ -102,15 +95,16 @@ struct GroupRestoreArguments {
 
 Task<Status> run_group_restore(Session& session, const GroupRestoreArguments& arguments) {
   disk::OperationRequest request;
-  *request.mutable_restore_group() = make_restore_member(arguments.source, arguments.new_name);
+  *request.mutable_restore_group() = api::make_restore_member(arguments.source, arguments.new_name);
   request.set_is_forced(arguments.is_forced);
   VARVE_CO_ASSIGN_OR_RETURN(const disk::OperationResult result,
                             co_await run_operation(session, std::move(request)));
   warn_of_unordered_members(result, session.is_json);
-  Json value{{"name", arguments.new_name.empty() ? arguments.source.name() : arguments.new_name}};
+  Json value{{"name", get_local_name(arguments.new_name.empty() ? arguments.source.name()
+                                                                : arguments.new_name)}};
   std::string effects;
   for (const disk::MemberResult& member : result.members()) {
-    Json disk = convert_to_json(member);
+    Json disk = convert_to_json(session, member);
     if (arguments.new_name.empty())
       co_await add_revocation_effects(session, member.name(), disk, effects);
     value["disks"].push_back(std::move(disk));

@@ -5,9 +5,7 @@
 
 namespace varve::cli {
 
-Task<Result<disk::AttachmentReport>> query_attachments(Session& session, std::string disk_name);
-// The fields and rows that `disk info` adds.
-Json convert_attachments_to_json(const disk::AttachmentReport& report);
+// The rows that `disk info` adds.
 std::vector<TableRow> format_attachment_rows(const disk::AttachmentReport& report);
 
 // Adds to the result of a restore or deletion the export names of the named attachments, and the

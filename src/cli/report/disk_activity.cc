@@ -5,6 +5,7 @@
 #include <cmath>
 #include <set>
 
+#include "api/service/presentation.h"
 #include "base/parse.h"
 
 namespace varve::cli {
@@ -28,11 +29,6 @@ constexpr std::pair<std::string_view, DiskSortKey> sort_keys[] = {
     {"attached", [](const admin::Disk& disk) -> double { return disk.activity().clients_size(); }},
 };
 
-const char* get_client_state(const disk::AttachedClient& client) {
-  if (client.is_fenced()) return "fenced";
-  return client.has_written() ? "writer" : "reader";
-}
-
 }  // namespace
 
 Result<DiskSortKey> parse_disk_sort_key(std::string_view text) {
@@ -43,26 +39,6 @@ Result<DiskSortKey> parse_disk_sort_key(std::string_view text) {
   }
   return make_error(StatusCode::kInvalidArgument, "invalid column '{}': expected one of {}", text,
                     fmt::join(names, ", "));
-}
-
-Json convert_activity_to_json(const admin::Disk& disk) {
-  const disk::DiskActivity& activity = disk.activity();
-  Json value{{"private_bytes", activity.private_bytes()},
-             {"history_bytes", activity.history_bytes()},
-             {"read_iops", activity.read_iops()},
-             {"write_iops", activity.write_iops()},
-             {"read_bytes_per_second", activity.read_bytes_per_second()},
-             {"write_bytes_per_second", activity.write_bytes_per_second()},
-             {"attachments", Json::array()}};
-  for (const disk::AttachedClient& client : activity.clients()) {
-    value["attachments"].push_back(
-        {{"client", client.name().empty() ? Json() : Json(client.name())},
-         {"address", client.address()},
-         {"gateway", client.is_gateway()},
-         {"state", get_client_state(client)}});
-  }
-  if (!disk.has_activity()) std::fill(value.begin(), value.end(), nullptr);
-  return value;
 }
 
 TableRow format_activity_cells(const admin::Disk& disk) {
@@ -90,7 +66,7 @@ std::vector<TableRow> format_activity_rows(const admin::Disk& disk) {
         {"attached",
          fmt::format("{} at {} ({}{})", client.name().empty() ? "anonymous" : client.name(),
                      client.address(), client.is_gateway() ? "gateway, " : "",
-                     get_client_state(client))});
+                     api::get_client_state(client))});
   }
   if (activity.clients().empty()) rows.push_back({"attached", "none"});
   return rows;

@@ -1,5 +1,9 @@
 #include "cli/report/disk_output.h"
 
+#include <absl/strings/escaping.h>
+
+#include "api/json_codec.h"
+#include "api/service/presentation.h"
 #include "base/parse.h"
 #include "cli/local_gateway.h"
 #include "cli/report/attachment_output.h"
@@ -8,47 +12,15 @@
 namespace varve::cli {
 namespace {
 
-Json convert_to_json(const admin::Disk& disk) {
-  Json value{{"name", disk.name()},
-             {"id", fmt::format("{:016x}", disk.id())},
-             {"kind", disk.is_image() ? "image" : "disk"},
-             {"size_bytes", disk.size_bytes()},
-             {"owner", disk.owner_node_id() == 0 ? Json() : Json(disk.owner_node_id())},
-             {"shared", disk.is_shared()},
-             {"retention_seconds", disk.retention_ns() / 1e9},
-             {"max_iops", disk.max_iops()},
-             {"max_bytes_per_second", disk.max_bytes_per_second()},
-             {"created_at", format_time_ns(disk.created_at_ns())}};
-  if (disk.has_deleted_at_ns()) value["deleted_at"] = format_time_ns(disk.deleted_at_ns());
-  return value;
-}
-
 std::string format_owner(const admin::Disk& disk) {
   return disk.owner_node_id() == 0 ? "none" : fmt::format("node {}", disk.owner_node_id());
 }
 
-// The name of a deleted disk opens nothing, or another disk.
-std::string get_export_name(const admin::DiskDetails& details) {
-  const admin::Disk& disk = details.disk();
-  if (!disk.has_deleted_at_ns()) return disk.name();
-  return fmt::format("{}@{}", disk::format_qualified_name(disk.name(), disk.id()),
-                     details.last_sequence());
-}
-
-std::string format_nbd_uri(const Session& session, const admin::DiskDetails& details) {
-  return fmt::format("{}://{}/{}", session.tls == nullptr ? "nbd" : "nbds",
-                     details.nbd_addresses().empty() ? "" : details.nbd_addresses(0),
-                     get_export_name(details));
-}
-
-Json convert_to_json(const Session& session, const admin::DiskDetails& details) {
-  Json value = convert_to_json(details.disk());
-  value.update({{"last_sequence", details.last_sequence()},
-                {"last_time", format_time_ns(details.last_time_ns())},
-                {"oldest_sequence", details.oldest_sequence()},
-                {"oldest_time", format_time_ns(details.oldest_time_ns())},
-                {"nbd_uri", format_nbd_uri(session, details)}});
-  const auto gateway_uri = format_gateway_uri(session.config, get_export_name(details));
+// Only this host knows the socket of its gateway.
+Json convert_to_json(const Session& session, const v1::Disk& disk,
+                     const admin::DiskDetails& details) {
+  Json value = api::convert_to_json(disk);
+  const auto gateway_uri = format_gateway_uri(session.config, api::get_export_name(details));
   value["gateway_uri"] = gateway_uri ? Json(*gateway_uri) : Json();
   return value;
 }
@@ -65,10 +37,8 @@ Task<Status> print_disk_list(Session& session, admin::ListDisks filter, DiskSort
   }
   if (session.is_json) {
     Json values = Json::array();
-    for (const admin::Disk& disk : disks) {
-      Json& value = values.emplace_back(convert_to_json(disk));
-      if (filter.includes_activity()) value.update(convert_activity_to_json(disk));
-    }
+    for (const admin::Disk& disk : disks)
+      values.push_back(api::convert_to_json(api::present_disk(disk, filter.includes_activity())));
     print_json(values);
     co_return Status();
   }
@@ -91,22 +61,12 @@ Task<Status> print_disk_list(Session& session, admin::ListDisks filter, DiskSort
 }
 
 Task<Status> print_disk_details(Session& session, std::string name) {
-  admin::Query query;
-  query.set_measure_disk(name);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await session.admin.run_query(query));
-  const admin::DiskDetails& details = response.details();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const disk::AttachmentReport attachments,
-      co_await query_attachments(
-          session, disk::format_qualified_name(details.disk().name(), details.disk().id())));
+  VARVE_CO_ASSIGN_OR_RETURN(const api::DiskReport report,
+                            co_await api::inspect_disk(session.get_query_function(), name));
+  const auto& [details, attachments] = report;
+  const v1::Disk message = api::present_report(report, session.tls != nullptr);
   if (session.is_json) {
-    Json value = convert_to_json(session, details);
-    value.update(convert_activity_to_json(details.disk()));
-    value.update(convert_attachments_to_json(attachments));
-    value.update({{"live_bytes", details.live_bytes()},
-                  {"live_bytes_is_estimate", details.is_live_bytes_estimate()},
-                  {"history_bytes", details.history_bytes()}});
-    print_json(value);
+    print_json(convert_to_json(session, message, details));
     co_return Status();
   }
   const admin::Disk& disk = details.disk();
@@ -127,10 +87,14 @@ Task<Status> print_disk_details(Session& session, std::string name) {
       {"max bandwidth", bandwidth == 0 ? "unlimited" : format_size(bandwidth) + "/s"},
       {"shared", disk.is_shared() ? "yes" : "no"},
       {"owner", format_owner(disk)},
-      {"NBD URI", format_nbd_uri(session, details)},
+      {"NBD URI", message.window().nbd_uri()},
   };
-  if (const auto uri = format_gateway_uri(session.config, get_export_name(details)))
+  if (const auto uri = format_gateway_uri(session.config, api::get_export_name(details)))
     rows.push_back({"gateway URI", *uri});
+  for (const disk::Label& label : disk.label_list().labels())
+    rows.push_back(
+        {"label", fmt::format("{}={}", label.key(), absl::Utf8SafeCEscape(label.value()))});
+  if (disk.is_published()) rows.push_back({"published", "yes"});
   if (!disk.is_image()) std::ranges::move(format_activity_rows(disk), std::back_inserter(rows));
   std::ranges::move(format_attachment_rows(attachments), std::back_inserter(rows));
   print_table(rows);
@@ -151,12 +115,13 @@ Task<Status> create_and_print_disk(Session& session, admin::NewDisk disk) {
       fmt::format("Created {} {}", disk.is_image() ? "image" : "disk", disk.name());
   // The disk was created, so a failure to describe it is not a failure of the command.
   if (!details.ok()) {
-    print_result(session.is_json, {{"name", disk.name()}}, text);
+    print_result(session.is_json, {{"name", get_local_name(disk.name())}}, text);
     co_return Status();
   }
-  print_result(session.is_json, convert_to_json(session, *details),
+  const v1::Disk message = api::present_details(*details, session.tls != nullptr);
+  print_result(session.is_json, convert_to_json(session, message, *details),
                fmt::format("{} ({}) at {}", text, format_size(details->disk().size_bytes()),
-                           format_nbd_uri(session, *details)));
+                           message.window().nbd_uri()));
   co_return Status();
 }
 

@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <cmath>
 
+#include "api/json_codec.h"
+#include "api/service/presentation.h"
 #include "base/parse.h"
 #include "cli/output.h"
 
 namespace varve::cli {
 namespace {
 
+using api::Burst;
 using Bucket = admin::TimelineBucket;
 
 constexpr int max_bar_width = 24;
@@ -18,32 +21,6 @@ constexpr int max_bar_width = 24;
 double compute_write_rate(const Bucket& bucket) {
   const int64_t duration_ns = std::max<int64_t>(1, bucket.end_time_ns() - bucket.start_time_ns());
   return 1e9 * bucket.written_bytes() / duration_ns;
-}
-
-bool overlaps_burst(const Bucket& bucket, const std::vector<Burst>& bursts) {
-  return std::ranges::any_of(bursts, [&](const Burst& burst) {
-    return burst.start_time_ns < bucket.end_time_ns() && bucket.start_time_ns() < burst.end_time_ns;
-  });
-}
-
-Json convert_to_json(const Bucket& bucket, const std::vector<Burst>& bursts) {
-  Json value{{"start_time", format_time_ns(bucket.start_time_ns())},
-             {"end_time", format_time_ns(bucket.end_time_ns())},
-             {"first_sequence", bucket.entry_count() == 0 ? Json() : Json(bucket.first_sequence())},
-             {"entry_count", bucket.entry_count()},
-             {"written_bytes", bucket.written_bytes()},
-             {"compressed_bytes", bucket.compressed_bytes()},
-             {"incompressible_burst", overlaps_burst(bucket, bursts)}};
-  for (const Burst& burst : bursts) {
-    if (burst.start_time_ns < bucket.start_time_ns() || burst.start_time_ns >= bucket.end_time_ns())
-      continue;
-    value.emplace("burst_start_sequence", burst.first_sequence);
-    value["bursts"].push_back({{"start_time", format_time_ns(burst.start_time_ns)},
-                               {"first_sequence", burst.first_sequence},
-                               {"incompressible_bytes", burst.incompressible_bytes},
-                               {"restore_sequence", burst.restore_sequence}});
-  }
-  return value;
 }
 
 // Millisecond precision, in a form that --time accepts.
@@ -60,13 +37,13 @@ std::string format_row(const Bucket& bucket, double peak_rate, bool is_burst) {
     bar += is_burst ? "█" : "░";
   }
   const std::string compressibility =
-      rate == 0 ? "-" : fmt::format("{:.0f}%", 100 * compute_compressibility(bucket));
+      rate == 0 ? "-" : fmt::format("{:.0f}%", 100 * api::compute_compressibility(bucket));
   return fmt::format("{}  {:>10}  {:>12}  {:>12}  {}{}", time, bucket.first_sequence(),
                      format_size(rate) + "/s", compressibility, bar, is_burst ? " !" : "");
 }
 
 void print_bursts(const std::string& disk_name, const std::vector<Burst>& bursts) {
-  const std::string delay = format_duration(guest_write_back_delay);
+  const std::string delay = format_duration(api::guest_write_back_delay);
   print_line(fmt::format(
       "\n! marks bursts of incompressible writes, such as encrypted files, archives and video.\n"
       "A guest can delete a file up to {} before it writes the encrypted copy.\n",
@@ -84,13 +61,10 @@ void print_bursts(const std::string& disk_name, const std::vector<Burst>& bursts
 
 }  // namespace
 
-void print_timeline(const std::string& disk_name, const Timeline& buckets,
-                    const std::vector<Burst>& bursts, bool is_json) {
-  if (is_json) {
-    Json values = Json::array();
-    for (const Bucket& bucket : buckets) values.push_back(convert_to_json(bucket, bursts));
-    return print_json(values);
-  }
+void print_timeline(const std::string& disk_name, const api::TimelineReport& report, bool is_json) {
+  if (is_json)
+    return print_json(api::convert_to_json(api::present_disk_timeline(report))["buckets"]);
+  const auto& [buckets, bursts] = report;
   if (buckets.empty()) return print_line(disk_name + " has no writes in this range");
 
   double peak_rate = 1;
@@ -99,7 +73,7 @@ void print_timeline(const std::string& disk_name, const Timeline& buckets,
   print_line(fmt::format("{:<24}  {:>10}  {:>12}  {:>12}", "TIME", "SEQUENCE", "WRITE RATE",
                          "COMPRESSIBLE"));
   for (const Bucket& bucket : buckets) {
-    const bool is_burst = overlaps_burst(bucket, bursts);
+    const bool is_burst = report.overlaps_burst(bucket);
     const std::string row = format_row(bucket, peak_rate, is_burst);
     print_line(has_color && is_burst ? "\033[1;31m" + row + "\033[0m" : row);
   }

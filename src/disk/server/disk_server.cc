@@ -18,6 +18,7 @@
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
 
 namespace varve::disk {
 
@@ -272,6 +273,10 @@ Task<Result<OwnerResponse>> DiskServer::call_owner(OwnerRequest request) {
 }
 
 Task<Result<NodeId>> DiskServer::find_owner(DiskId disk_id) {
+  if (DiskServer* delegate = ownership_delegate_) {
+    co_return co_await run_on(delegate->context_.runtime, delegate->remote_tasks_,
+                              [delegate, disk_id] { return delegate->find_owner(disk_id); });
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const DiskLocation location, co_await locator_.locate_disk({disk_id}));
   const auto* remote = std::get_if<exports::RemoteOwner>(&location);
   co_return remote != nullptr ? remote->node_id : context_.node_id;

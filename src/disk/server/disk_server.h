@@ -40,6 +40,10 @@ class DiskServer final : public exports::ExportProvider {
   // The tasks that other threads start on this one.
   TaskGroup& get_remote_tasks() { return remote_tasks_; }
 
+  // For a DiskServer of the admin loop, which owns no disk: delegate then acquires the disks that
+  // requests need. Nothing may attach to this one, or pin through it.
+  void delegate_ownership(DiskServer& delegate) { ownership_delegate_ = &delegate; }
+
   Task<Result<exports::AttachResult>> attach(exports::AttachRequest request) override;
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name) override;
   Task<Result<std::vector<std::string>>> list_exports() override;
@@ -97,6 +101,7 @@ class DiskServer final : public exports::ExportProvider {
   HoldResolver holds_{context_};
   DiskAcquirer acquirer_{context_, holds_};
   DiskLocator locator_{context_, streams_, acquirer_};
+  DiskServer* ownership_delegate_ = nullptr;
   TaskGroup remote_tasks_;
 };
 

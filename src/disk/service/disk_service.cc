@@ -53,6 +53,22 @@ exports::ExportProvider& DiskService::get_export_provider(uint32_t thread_index)
   return *servers_[thread_index];
 }
 
+std::shared_ptr<DiskAdmin> DiskService::create_remote_admin(Thread thread,
+                                                            uint64_t history_cache_bytes) {
+  struct RemoteAdmin {
+    RemoteAdmin(Thread thread, ThreadAssignment& assignment, const DiskServerOptions& options)
+        : server(thread.context, /*thread_index=*/0, thread.store, assignment, options) {}
+
+    DiskServer server;
+    DiskAdmin admin{server};
+  };
+  DiskServerOptions options = servers_.front()->get_context().options;
+  options.history_cache_bytes = history_cache_bytes;
+  const auto remote = std::make_shared<RemoteAdmin>(thread, thread_assignment_, options);
+  remote->server.delegate_ownership(*servers_.front());
+  return {remote, &remote->admin};
+}
+
 DiskAdmin& DiskService::get_admin() { return *admin_; }
 
 Task<DiskServerStatus> DiskService::get_status() {

@@ -27,6 +27,10 @@ class DiskService {
   // For use on that thread only.
   exports::ExportProvider& get_export_provider(uint32_t thread_index);
 
+  // Returns a DiskAdmin for another event loop than those of the server threads: see
+  // DiskServer::delegate_ownership. Destroy it before this object. Thread: that of thread.
+  std::shared_ptr<DiskAdmin> create_remote_admin(Thread thread, uint64_t history_cache_bytes);
+
   // Thread: the event loop of threads[0].
   DiskAdmin& get_admin();
   Task<DiskServerStatus> get_status();

@@ -1,11 +1,11 @@
-#include "cli/report/encryption_burst.h"
+#include "api/service/encryption_burst.h"
 
 #include <gmock/gmock.h>
 
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
-namespace varve::cli {
+namespace varve::api {
 namespace {
 
 using testing::ElementsAre;
@@ -93,4 +93,4 @@ TEST(EncryptionBurstTest, FlagsNeitherCompressibleNorEmptyBuckets) {
 }
 
 }  // namespace
-}  // namespace varve::cli
+}  // namespace varve::api

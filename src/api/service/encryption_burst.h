@@ -9,7 +9,7 @@
 #include "runtime/task.h"
 
 // Finds bursts of incompressible writes, which is what encryption looks like in a timeline.
-namespace varve::cli {
+namespace varve::api {
 
 // Linux writes a page back once it has been dirty for 30 s, and checks every 5 s. The journal can
 // commit the deletion of a file that long before the data of its encrypted copy is written.
@@ -26,6 +26,8 @@ struct Burst {
   uint64_t incompressible_bytes = 0;
   // For the caller to set: the state at guest_write_back_delay before start_time_ns.
   uint64_t restore_sequence = 0;
+  int64_t restore_time_ns = 0;
+  std::string disk_name = {};
 };
 
 // The share of the written bytes that compression saves.
@@ -34,4 +36,4 @@ double compute_compressibility(const admin::TimelineBucket& bucket);
 // first write, to one millisecond; the others up to two 2,048ths of that time earlier.
 Task<Result<std::vector<Burst>>> find_bursts(Timeline overview, TimelineReader read_timeline);
 
-}  // namespace varve::cli
+}  // namespace varve::api

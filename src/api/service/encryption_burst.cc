@@ -1,11 +1,11 @@
-#include "cli/report/encryption_burst.h"
+#include "api/service/encryption_burst.h"
 
 #include <algorithm>
 #include <optional>
 
 #include "history/history_statistics.h"
 
-namespace varve::cli {
+namespace varve::api {
 namespace {
 
 constexpr int64_t max_burst_gap_ns = 1s / 1ns;
@@ -166,4 +166,4 @@ Task<Result<std::vector<Burst>>> find_bursts(Timeline overview, TimelineReader r
   co_return bursts;
 }
 
-}  // namespace varve::cli
+}  // namespace varve::api

@@ -1,0 +1,324 @@
+#include "api/service/api_server.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <nlohmann/json.hpp>
+
+#include "api/api_error.h"
+#include "api/openapi.h"
+#include "api/router.h"
+#include "api/service/operation_executor.h"
+#include "api/service/project_limiter.h"
+#include "base/parse.h"
+#include "base/project_name.h"
+#include "disk/catalog/projects.h"
+#include "http/http_server.h"
+#include "rpc/revocation_list.h"
+#include "runtime/combinators.h"
+
+namespace varve::api {
+namespace {
+
+constexpr size_t max_body_size = 256 * kibibyte;
+constexpr size_t max_idempotency_key_size = 255;
+// A change that takes longer gets the response 202.
+constexpr Duration change_timeout = 10s;
+constexpr Duration poll_timeout = 1s;
+constexpr Duration etcd_timeout = 15s;
+
+std::string hash_text(std::string_view text) {
+  const Hash hash = compute_hash(to_bytes(text));
+  return fmt::format("{:016x}{:016x}", hash.get_word(0), hash.get_word(1));
+}
+
+Status check_access(const Principal& principal, const RouteMatch& match) {
+  // The response is the same whether or not that project exists.
+  if (principal.token && !match.project_name.empty() &&
+      match.project_name != principal.token->project_name()) {
+    return disk::make_missing_project_error(match.project_name.substr(0, max_name_length));
+  }
+  const v1::Access access = match.endpoint->route.access();
+  if (principal.has_access(access)) return {};
+  constexpr std::array requirements{
+      "the certificate of the cluster's administrator", "", "the role member or admin",
+      "the role member or admin, and a token that allows attaching", "the role admin"};
+  return make_error(StatusCode::kPermissionDenied, "{} needs {}", match.endpoint->method.name(),
+                    requirements.at(access));
+}
+
+Task<Result<std::string>> read_json_body(const http::Request& request, const Endpoint& endpoint) {
+  if (endpoint.route.method() == "PUT" || request.content_length == 0) co_return "";
+  if (!endpoint.has_json_body())
+    co_return absl::InvalidArgumentError("this request takes its fields in the URL, not in a body");
+  if (request.content_length.value_or(0) <= max_body_size) {
+    VARVE_CO_ASSIGN_OR_RETURN(const Buffer body,
+                              co_await request.body->read_bytes(max_body_size + 1));
+    if (body.size() <= max_body_size) co_return std::string(to_string_view(body.get_span()));
+  }
+  co_return attach_http_status(
+      make_field_error("Content-Length", fmt::format("the body exceeds {} bytes", max_body_size)),
+      413);
+}
+
+// Does not depend on the order of the fields, or on whitespace.
+std::string compute_request_digest(const Endpoint& endpoint, const Message& message,
+                                   const http::Request& request) {
+  return hash_text(fmt::format("{} {} {}", endpoint.method.name(),
+                               endpoint.has_json_body() ? 0 : request.content_length.value_or(0),
+                               format_json(convert_to_json(message))));
+}
+
+size_t count_changed_disks(const Message& request) {
+  const auto* restores = dynamic_cast<const v1::RestoreDisksRequest*>(&request);
+  return restores == nullptr ? 1 : restores->restores_size();
+}
+
+Status get_error(const ApiOperation& operation) {
+  return {static_cast<StatusCode>(operation.status_code()), operation.status_message()};
+}
+
+Json convert_result(const Endpoint& endpoint, const ApiOperation& operation) {
+  const std::unique_ptr<Message> response = endpoint.create_response();
+  response->ParseFromString(operation.response());
+  return convert_to_json(*response);
+}
+
+Json convert_operation(const std::string& id, const Endpoint& endpoint,
+                       const ApiOperation& operation) {
+  v1::Operation message;
+  message.set_id(id);
+  message.set_state("running");
+  message.set_method(operation.method_name());
+  message.set_started_at(
+      format_time(WallTime(Duration(operation.first_change_id().issued_at_ns()))));
+  if (operation.finished_at_ns() == 0) return convert_to_json(message);
+  const Status error = get_error(operation);
+  message.set_finished_at(format_time(WallTime(Duration(operation.finished_at_ns()))));
+  message.set_state(error.ok() ? "succeeded" : "failed");
+  if (!error.ok()) {
+    message.mutable_failure()->set_error(operation.status_message());
+    message.mutable_failure()->set_code(
+        absl::AsciiStrToLower(absl::StatusCodeToString(error.code())));
+  }
+  Json value = convert_to_json(message);
+  if (error.ok()) value["result"] = convert_result(endpoint, operation);
+  return value;
+}
+
+// One authorized request.
+struct Exchange {
+  const Endpoint& endpoint;
+  const Call& call;
+  const Message& request;
+  uint64_t project_id = 0;
+  ProjectLimiter* limiter = nullptr;  // Null for the cluster's administrator.
+};
+
+}  // namespace
+
+class ApiServer::Pipeline {
+ public:
+  explicit Pipeline(Backend backend) : backend_(std::move(backend)) {}
+
+  http::HttpServer& get_server() { return server_; }
+
+ private:
+  Task<http::Response> respond(const http::Request& request) {
+    Result<http::Response> response = co_await handle_request(request);
+    co_return response.ok() ? *std::move(response) : convert_error(response.status());
+  }
+
+  Task<Result<Principal>> authenticate(const http::Request& request) {
+    constexpr std::string_view scheme = "bearer ";
+    if (const std::string* header = request.find_header("authorization")) {
+      if (!absl::StartsWithIgnoreCase(*header, std::string(scheme)))
+        co_return absl::UnauthenticatedError("expected the header 'Authorization: Bearer TOKEN'");
+      co_return co_await tokens_.check_token(header->substr(scheme.size()));
+    }
+    // A browser would lend any web page its certificate, or its access to a loopback cluster.
+    if (request.find_header("origin") != nullptr ||
+        request.find_header("sec-fetch-site") != nullptr)
+      co_return absl::UnauthenticatedError("a request from a browser needs a token");
+    if (backend_.tls == nullptr) co_return Principal{.name = "anonymous"};
+    if (request.peer && request.peer->role == rpc::PeerRole::admin &&
+        !backend_.tls->get_revocations().contains(request.peer->name)) {
+      co_return Principal{.name = request.peer->name};
+    }
+    co_return absl::UnauthenticatedError(
+        "expected the header 'Authorization: Bearer TOKEN', or an administrator's certificate");
+  }
+
+  Task<Result<http::Response>> handle_request(const http::Request& request) {
+    if (request.method == "GET" && request.target == "/v1/openapi.json") {
+      static const std::string description = generate_openapi_description();
+      co_return http::Response{.body = description};
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(const RouteMatch match, match_route(request.method, request.target));
+    const Endpoint& endpoint = *match.endpoint;
+    VARVE_CO_ASSIGN_OR_RETURN(const Principal principal, co_await authenticate(request));
+    VARVE_CO_RETURN_IF_ERROR(check_access(principal, match));
+    ProjectLimiter* limiter = principal.token ? &limiters_[principal.token->project_id()] : nullptr;
+    Semaphore::Permit slot;
+    if (limiter != nullptr) {
+      VARVE_CO_ASSIGN_OR_RETURN(slot, co_await limiter->admit_request());
+      // The token may have been revoked during the wait.
+      VARVE_CO_RETURN_IF_ERROR(co_await authenticate(request));
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(const std::string body, co_await read_json_body(request, endpoint));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto message, parse_request(match, body));
+    VARVE_CO_ASSIGN_OR_RETURN(const disk::ProjectRecord project,
+                              co_await find_project(principal, match));
+    const Call call{{backend_, project.name()}, principal, request};
+    const Exchange exchange{endpoint, call, *message, project.id(), limiter};
+    if (endpoint.is_change()) co_return co_await handle_change(exchange);
+    if (endpoint.method.name() == "GetOperation") co_return co_await get_operation(exchange);
+    const std::unique_ptr<Message> response = endpoint.create_response();
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await handlers_.get_handler(endpoint.method.name()).read(call, *message, *response));
+    co_return http::Response{.body = format_json(convert_to_json(*response))};
+  }
+
+  // The operations that create or delete a project belong to the default one.
+  Task<Result<disk::ProjectRecord>> find_project(const Principal& principal,
+                                                 const RouteMatch& match) {
+    disk::ProjectRecord project;
+    project.set_name(std::string(default_project_name));
+    if (principal.token) {
+      project.set_name(principal.token->project_name());
+      project.set_id(principal.token->project_id());
+    } else if (!match.project_name.empty() && match.project_name != default_project_name &&
+               match.endpoint->method.name() != "DeleteProject") {
+      VARVE_CO_ASSIGN_OR_RETURN(
+          auto record, co_await disk::read_project(backend_.context.meta, match.project_name));
+      project = std::move(record.value);
+    }
+    co_return project;
+  }
+
+  Task<Result<http::Response>> get_operation(const Exchange& exchange) {
+    const std::string& id = static_cast<const v1::OperationRequest&>(exchange.request).id();
+    const std::string key = get_api_operation_key(exchange.project_id, id);
+    VARVE_CO_ASSIGN_OR_RETURN(auto record, co_await operations_.read_operation(key));
+    const Endpoint* endpoint = find_endpoint(record.value.method_name());
+    const v1::Access access = endpoint == nullptr ? v1::OPERATOR : endpoint->route.access();
+    const bool is_readable = access == v1::MEMBER || access == v1::ATTACHER ||
+                             exchange.call.principal.has_access(access);
+    if (endpoint == nullptr || !is_readable) {
+      co_return make_error(StatusCode::kNotFound,
+                           "no operation has the id '{}': it has not begun, or has expired", id);
+    }
+    const ApiOperation operation =
+        co_await operations_.run_operation(key, std::move(record), poll_timeout);
+    co_return http::Response{.body = format_json(convert_operation(id, *endpoint, operation))};
+  }
+
+  // The keys of a project's tokens cannot meet those of the cluster's administrator.
+  Result<std::string> choose_operation_id(const Exchange& exchange) const {
+    const std::string* key = exchange.call.http_request.find_header("idempotency-key");
+    Runtime& runtime = backend_.context.runtime;
+    if (key == nullptr)
+      return fmt::format("{:016x}{:016x}", runtime.get_random(), runtime.get_random());
+    if (key->empty() || key->size() > max_idempotency_key_size) {
+      return make_field_error("Idempotency-Key",
+                              fmt::format("expected 1 to {} bytes", max_idempotency_key_size));
+    }
+    return hash_text(fmt::format("{} {}", exchange.call.principal.is_operator(), *key));
+  }
+
+  // Sets secret only if the result is the record of this plan.
+  Task<Result<VersionedApiOperation>> start_operation(const Exchange& exchange, std::string key,
+                                                      std::string digest, std::string& secret) {
+    const meta::NodeContext& context = backend_.context;
+    if (exchange.limiter != nullptr) {
+      VARVE_CO_RETURN_IF_ERROR(exchange.limiter->admit_change(
+          context.runtime.get_monotonic_time(), count_changed_disks(exchange.request),
+          operations_.count_running_operations(exchange.project_id)));
+    }
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await context.membership.check_upgrade_is_complete("a change through the HTTP API"));
+    const std::string& method_name = exchange.endpoint.method.name();
+    VARVE_CO_ASSIGN_OR_RETURN(
+        Plan plan,
+        co_await handlers_.get_handler(method_name).plan(exchange.call, exchange.request));
+    ApiOperation operation;
+    operation.set_method_name(method_name);
+    operation.set_project_name(exchange.call.project_name);
+    operation.set_peer_name(exchange.call.principal.name);
+    operation.set_request_digest(std::move(digest));
+    const uint64_t nonce = context.runtime.get_random();
+    operation.mutable_first_change_id()->set_nonce(nonce);
+    operation.mutable_first_change_id()->set_issued_at_ns(
+        context.get_cluster_time().wall_time.time_since_epoch().count());
+    operation.set_request(exchange.request.SerializeAsString());
+    operation.mutable_steps()->Add(plan.steps.begin(), plan.steps.end());
+    if (plan.cleanup) *operation.mutable_cleanup() = *plan.cleanup;
+    Result<VersionedApiOperation> record = co_await run_with_timeout(
+        etcd_timeout, operations_.record_operation(std::move(key), std::move(operation)));
+    if (!record.ok()) {
+      co_return make_error(StatusCode::kUnavailable,
+                           "cannot record the change, so it has not begun: {}", record.status());
+    }
+    if (record->value.first_change_id().nonce() == nonce) {
+      secret = std::move(plan.secret);
+    } else if (plan.cleanup) {
+      (co_await apply_new_change(exchange.call, *plan.cleanup)).IgnoreError();
+    }
+    co_return record;
+  }
+
+  Task<Result<http::Response>> handle_change(const Exchange& exchange) {
+    const http::Request& request = exchange.call.http_request;
+    VARVE_CO_ASSIGN_OR_RETURN(const std::string id, choose_operation_id(exchange));
+    const std::string key = get_api_operation_key(exchange.project_id, id);
+    const std::string digest = compute_request_digest(exchange.endpoint, exchange.request, request);
+    VersionedApiOperation record;
+    if (request.find_header("idempotency-key") != nullptr) {
+      VARVE_CO_ASSIGN_OR_RETURN(record, co_await operations_.read_operation(key));
+    }
+    std::string secret;
+    if (!record.exists()) {
+      VARVE_CO_ASSIGN_OR_RETURN(record, co_await start_operation(exchange, key, digest, secret));
+    }
+    if (record.value.request_digest() != digest) {
+      co_return attach_http_status(
+          make_field_error("Idempotency-Key", "it has been used for another request"), 422);
+    }
+    const std::string* preference = request.find_header("prefer");
+    const bool is_asynchronous =
+        secret.empty() && preference != nullptr && absl::StrContains(*preference, "respond-async");
+    const ApiOperation operation = co_await operations_.run_operation(
+        key, std::move(record), is_asynchronous ? Duration() : change_timeout);
+
+    http::Response response;
+    const bool is_finished = operation.finished_at_ns() != 0;
+    if (is_finished && !get_error(operation).ok()) co_return get_error(operation);
+    Json value = is_finished ? convert_result(exchange.endpoint, operation)
+                             : convert_operation(id, exchange.endpoint, operation);
+    if (!secret.empty()) value["token"] = secret;
+    response.body = format_json(value);
+    if (is_finished) co_return response;
+    response.status = 202;
+    response.headers.emplace_back(
+        "Location", fmt::format("/v1/projects/{}/operations/{}", exchange.call.project_name, id));
+    co_return response;
+  }
+
+  const Backend backend_;
+  const HandlerTable& handlers_ = HandlerTable::get_instance();
+  TokenChecker tokens_{backend_.context};
+  std::map<uint64_t, ProjectLimiter> limiters_;  // By project id.
+  OperationExecutor operations_{backend_};
+  http::HttpServer server_{backend_.context.runtime, backend_.tls,
+                           std::bind_front(&Pipeline::respond, this)};
+};
+
+ApiServer::ApiServer(Backend backend) : pipeline_(std::make_unique<Pipeline>(std::move(backend))) {}
+
+ApiServer::~ApiServer() = default;
+
+Status ApiServer::listen(const std::string& address) {
+  return pipeline_->get_server().listen(address);
+}
+
+}  // namespace varve::api

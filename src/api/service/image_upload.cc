@@ -1,0 +1,140 @@
+// Fills a hidden staging disk from the body of a request. The image then appears atomically, as a
+// copy of that disk's state. The cluster purges the staging disk of a node that has failed.
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <openssl/evp.h>
+
+#include "api/service/request_fields.h"
+#include "disk/catalog/catalog.h"
+#include "disk/catalog/disk_point.h"
+#include "nbd/nbd_client.h"
+#include "rpc/openssl.h"
+#include "runtime/combinators.h"
+
+namespace varve::api {
+namespace {
+
+using namespace std::string_view_literals;
+
+constexpr size_t chunk_size = mebibyte;
+constexpr size_t max_concurrent_write_count = 4;
+constexpr Duration connect_timeout = 30s;
+constexpr Duration write_timeout = 5min;
+constexpr size_t sha256_digit_count = 64;
+
+// Storing such a file as it is would give an image that does not boot.
+Status check_is_raw(ByteSpan first_chunk) {
+  constexpr std::pair<std::string_view, const char*> signatures[] = {
+      {"QFI\xfb"sv, "qcow2"},     {"KDMV"sv, "VMDK"},        {"vhdxfile"sv, "VHDX"},
+      {"\x1f\x8b\x08"sv, "gzip"}, {"\xfd\x37zXZ\0"sv, "xz"}, {"\x28\xb5\x2f\xfd"sv, "zstd"}};
+  for (const auto& [signature, format_name] : signatures) {
+    if (!to_string_view(first_chunk).starts_with(signature)) continue;
+    return make_field_error("raw",
+                            fmt::format("the body begins like a {} file; convert it to a raw "
+                                        "image, or set this parameter to store it as it is",
+                                        format_name));
+  }
+  return {};
+}
+
+class ImageUpload {
+ public:
+  ImageUpload(const Call& call, const v1::UploadImageRequest& request, nbd::NbdClient& client)
+      : body_(*call.http_request.body), request_(request), client_(client) {
+    EVP_DigestInit(digest_.get(), EVP_sha256());
+  }
+
+  Task<Status> copy_body(uint64_t size_bytes) {
+    VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+        divide_rounding_up(size_bytes, uint64_t{chunk_size}), max_concurrent_write_count,
+        [this](size_t /*index*/) { return copy_next_chunk(); }));
+    if (!request_.has_sha256()) co_return Status();
+    Hash hash;
+    EVP_DigestFinal(digest_.get(), hash.bytes.data(), nullptr);
+    const std::string digest =
+        absl::BytesToHexString(std::string(hash.bytes.begin(), hash.bytes.end()));
+    if (digest == absl::AsciiStrToLower(request_.sha256())) co_return Status();
+    co_return make_field_error("sha256", fmt::format("the body has the digest {}", digest));
+  }
+
+ private:
+  Task<Status> copy_next_chunk() {
+    Semaphore::Permit lock = co_await body_mutex_.acquire();
+    VARVE_CO_RETURN_IF_ERROR(body_status_);
+    const Result<Buffer> chunk = co_await body_.read_bytes(chunk_size);
+    body_status_ = chunk.ok() && offset_ == 0 && !request_.raw() ? check_is_raw(chunk->get_span())
+                                                                 : chunk.status();
+    VARVE_CO_RETURN_IF_ERROR(body_status_);
+    if (request_.has_sha256()) EVP_DigestUpdate(digest_.get(), chunk->data(), chunk->size());
+    const uint64_t offset = std::exchange(offset_, offset_ + chunk->size());
+    lock = {};
+    if (is_all_zero(chunk->get_span())) co_return Status();
+    const Status status = co_await run_with_timeout(write_timeout, client_.write(offset, *chunk));
+    if (status.ok()) co_return status;
+    co_return make_error(status.code(), "cannot store the body at offset={}: {}", offset, status);
+  }
+
+  http::RequestBody& body_;
+  const v1::UploadImageRequest& request_;
+  nbd::NbdClient& client_;
+  const rpc::OpenSslPointer<EVP_MD_CTX, EVP_MD_CTX_free> digest_{EVP_MD_CTX_new()};
+  Semaphore body_mutex_{1};
+  Status body_status_;
+  uint64_t offset_ = 0;
+};
+
+Task<Status> fill_staging_disk(const Call& call, const v1::UploadImageRequest& request,
+                               const admin::NewDisk& disk) {
+  const Backend& backend = call.backend;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::unique_ptr<nbd::NbdClient> client,
+      co_await run_with_timeout(
+          connect_timeout, nbd::NbdClient::connect(backend.context.runtime, backend.nbd_address,
+                                                   disk.name(), backend.tls, backend.cluster_id)));
+  const Status status = co_await ImageUpload(call, request, *client).copy_body(disk.size_bytes());
+  client->request_disconnect();
+  (co_await run_with_timeout(connect_timeout, client->wait_until_closed())).IgnoreError();
+  co_return status;
+}
+
+}  // namespace
+
+Task<Result<Plan>> plan_upload(const Call& call, const v1::UploadImageRequest& request) {
+  if (request.has_sha256() && (request.sha256().size() != sha256_digit_count ||
+                               !std::ranges::all_of(request.sha256(), absl::ascii_isxdigit))) {
+    co_return make_field_error("sha256", "expected 64 hexadecimal digits");
+  }
+  if (!call.http_request.content_length) {
+    co_return attach_http_status(
+        make_field_error("Content-Length", "it is required, as the size of the image"), 411);
+  }
+  admin::NewDisk image;
+  image.set_name(call.scope_name(request.name()));
+  const Status existing =
+      (co_await disk::find_live_disk(call.backend.context.meta, image.name())).status();
+  if (!absl::IsNotFound(existing))
+    co_return existing.ok() ? disk::make_name_conflict(image.name()) : existing;
+
+  admin::NewDisk staging_disk;
+  staging_disk.set_name(
+      call.scope_name(fmt::format("import-{:016x}", call.backend.context.runtime.get_random())));
+  staging_disk.set_is_temporary(true);
+  staging_disk.set_size_bytes(*call.http_request.content_length);
+  admin::Change deletion;
+  deletion.mutable_delete_disks()->add_names(staging_disk.name());
+  deletion.mutable_delete_disks()->set_is_forced(true);
+  Status status = co_await apply_new_change(call, make_creation(call, staging_disk));
+  if (status.ok()) status = co_await fill_staging_disk(call, request, staging_disk);
+  if (!status.ok()) {
+    (co_await apply_new_change(call, deletion)).IgnoreError();
+    co_return status;
+  }
+  image.set_is_image(true);
+  image.mutable_version()->set_name(staging_disk.name());
+  Plan plan(make_creation(call, std::move(image)));
+  plan.cleanup = std::move(deletion);
+  co_return plan;
+}
+
+}  // namespace varve::api

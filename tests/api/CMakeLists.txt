@@ -1,0 +1,1 @@
+varve_add_tests(api varve_sim_harness)
