@@ -51,6 +51,7 @@ struct WriteRequest {
 struct AllocationExtent {
   uint64_t length = 0;
   bool is_zero = false;
+  bool is_unchanged = false;  // Since the base of a ComparisonName.
 };
 
 // A client's connection to a disk, or to a read-only state. Thread: that of its ExportProvider.

@@ -269,7 +269,7 @@ void NbdFrontEnd::complete_request(uint64_t number, const Status& status) {
 void NbdFrontEnd::complete_block_status(uint64_t number,
                                         std::span<const exports::AllocationExtent> extents) {
   extents = extents.first(std::min(extents.size(), nbd::max_extent_count));
-  write_reply(number, nbd::ReplyEncoder::encode_extents(release_request(number), extents));
+  write_reply(number, nbd::ReplyEncoder::encode_extents(release_request(number), extents, choice_));
 }
 
 uint64_t NbdFrontEnd::release_request(uint64_t number) {

@@ -39,7 +39,8 @@ Status parse_chunk_payload(ByteReader reader, OwnerReply& reply) {
     reader.read<nbd::Big32>();  // The id of the only context.
     do {
       const auto extent = reader.read<nbd::NbdExtent>();
-      reply.extents.push_back({extent.length, (extent.state & nbd::nbd_state_zero) != 0});
+      reply.extents.push_back({extent.length, (extent.state & nbd::nbd_state_zero) != 0,
+                               (extent.state & nbd::nbd_state_varve_unchanged) != 0});
     } while (reader.get_remaining_size() > 0);
   } else if (reply.type != NbdChunk::none) {
     return make_protocol_error(

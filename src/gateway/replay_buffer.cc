@@ -71,6 +71,7 @@ struct ReplayBuffer::Header {
   SessionState session_state = SessionState::open;
   AttachmentId joined_attachment_id{};  // Zero from cluster version 2, which has no joins.
   bool has_named_attachment = false;
+  bool has_bitmap_context = false;
 };
 
 Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::ExportInfo& info,
@@ -94,7 +95,8 @@ Result<std::unique_ptr<ReplayBuffer>> ReplayBuffer::create(const exports::Export
       .has_allocation_context = choice.has_allocation_context,
       .resumption_secret = info.resumption_secret,
       .joined_attachment_id = info.attachment_id,
-      .has_named_attachment = exports::AttachmentName::has_attachment(choice.export_name)};
+      .has_named_attachment = exports::AttachmentName::has_attachment(choice.export_name),
+      .has_bitmap_context = choice.has_bitmap_context};
   info.canonical_name.copy(header.canonical_name.data(), nbd::nbd_max_string_size);
   copy_bytes(early_input, buffer->input_);
   buffer->input_end_ = buffer->get_state().input_end = early_input.size();
@@ -172,7 +174,8 @@ void ReplayBuffer::set_session_state(SessionState state) { header_->session_stat
 nbd::ExportChoice ReplayBuffer::get_choice() const {
   return {.export_name = header_->canonical_name.data(),
           .has_structured_replies = header_->has_structured_replies,
-          .has_allocation_context = header_->has_allocation_context};
+          .has_allocation_context = header_->has_allocation_context,
+          .has_bitmap_context = header_->has_bitmap_context};
 }
 
 bool ReplayBuffer::has_named_attachment() const { return header_->has_named_attachment; }

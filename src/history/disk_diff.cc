@@ -131,6 +131,19 @@ Task<Result<std::vector<ChangedExtent>>> compare_blocks(const BlockMap& left, co
   co_return extents;
 }
 
+// The maps can differ only in the blocks that changes defines.
+Task<Result<DiffPage>> compare_maps(HistoryContext& context, const BlockMap& left,
+                                    const BlockMap& right, const MapStack& changes,
+                                    uint64_t start_offset) {
+  CandidateCollector candidates(context, left.get_stack(), right.get_stack());
+  VARVE_CO_RETURN_IF_ERROR(co_await candidates.collect(changes, start_offset / block_size));
+  DiffPage page;
+  VARVE_CO_ASSIGN_OR_RETURN(page.extents,
+                            co_await compare_blocks(left, right, candidates.get_addresses()));
+  if (candidates.is_full()) page.next_offset = (candidates.get_addresses().back() + 1) * block_size;
+  co_return page;
+}
+
 }  // namespace
 
 Task<Result<DiffPage>> find_changed_extents(HistoryContext& context, DiskHead head,
@@ -142,13 +155,13 @@ Task<Result<DiffPage>> find_changed_extents(HistoryContext& context, DiskHead he
   VARVE_CO_ASSIGN_OR_RETURN(std::optional<MapStack> changes,
                             co_await collect_touched_blocks(context, head, first, last));
   if (!changes) changes = combine_unshared_parts(left->get_stack(), right->get_stack());
-  CandidateCollector candidates(context, left->get_stack(), right->get_stack());
-  VARVE_CO_RETURN_IF_ERROR(co_await candidates.collect(*changes, start_offset / block_size));
-  DiffPage page;
-  VARVE_CO_ASSIGN_OR_RETURN(page.extents,
-                            co_await compare_blocks(*left, *right, candidates.get_addresses()));
-  if (candidates.is_full()) page.next_offset = (candidates.get_addresses().back() + 1) * block_size;
-  co_return page;
+  co_return co_await compare_maps(context, *left, *right, *changes, start_offset);
+}
+
+Task<Result<DiffPage>> find_changed_extents(HistoryContext& context, const BlockMap& left,
+                                            const BlockMap& right, uint64_t start_offset) {
+  const MapStack changes = combine_unshared_parts(left.get_stack(), right.get_stack());
+  co_return co_await compare_maps(context, left, right, changes, start_offset);
 }
 
 }  // namespace varve::history

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "history/block_map.h"
 #include "history/disk_head.h"
 #include "history/history_context.h"
 
@@ -27,5 +28,8 @@ struct DiffPage {
 Task<Result<DiffPage>> find_changed_extents(HistoryContext& context, DiskHead head,
                                             SequenceNumber from_sequence,
                                             SequenceNumber to_sequence, uint64_t start_offset = 0);
+// Likewise for any two maps, even of different disks. The total follows their unshared layers.
+Task<Result<DiffPage>> find_changed_extents(HistoryContext& context, const BlockMap& left,
+                                            const BlockMap& right, uint64_t start_offset);
 
 }  // namespace varve::history

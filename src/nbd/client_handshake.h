@@ -30,6 +30,8 @@ struct ExportChoice {
   std::optional<NbdJoinOption> join;
   // A client with neither this nor extension may return.
   std::optional<OriginOption> origin;
+  // Only on the server side. export_name is then an exports::ComparisonName.
+  bool has_bitmap_context = false;
 
   bool has_extension_flag(uint32_t flag) const {
     return extension && (extension->flags & flag) != 0;

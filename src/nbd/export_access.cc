@@ -1,6 +1,7 @@
 #include "nbd/export_access.h"
 
 #include "exports/attachment_name.h"
+#include "exports/comparison_name.h"
 
 namespace varve::nbd {
 namespace {
@@ -27,6 +28,12 @@ Status ExportAccess::make_refusal(std::string_view disk_name) const {
 
 Task<Result<DiskId>> ExportAccess::authorize_request(exports::AttachRequest request) const {
   if (peer_.role != rpc::PeerRole::client) co_return DiskId{};
+  if (const auto comparison = exports::ComparisonName::parse(request.export_name)) {
+    if (exports::ComparisonName::parse(comparison->base)) co_return make_refusal(comparison->base);
+    const exports::AttachRequest base_request{.export_name = comparison->base};
+    VARVE_CO_RETURN_IF_ERROR(co_await authorize_request(base_request));
+    request.export_name = comparison->target;
+  }
   const std::string disk_name = request.export_name.substr(0, request.export_name.find('@'));
   if (thread_.grants == nullptr) co_return make_refusal(disk_name);
   if (request.resumed_disk_id == DiskId{} && exports::AttachmentName::has_attachment(disk_name)) {

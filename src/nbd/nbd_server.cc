@@ -5,6 +5,7 @@
 
 #include "base/metrics.h"
 #include "exports/attachment_name.h"
+#include "exports/comparison_name.h"
 #include "nbd/export_access.h"
 #include "nbd/multiplexed_connection.h"
 #include "nbd/nbd_session.h"
@@ -39,7 +40,8 @@ exports::AttachRequest make_attach_request(const ExportChoice& choice,
       .resumed_session_id = SessionId{extension.resumed_session_id.value()},
       .resumption_secret = choice.resumption_secret,
       .owner_unresponsive_duration = extension.owner_unresponsive_duration_ms.value() * 1ms,
-      .may_return = !choice.extension,
+      // The name of a comparison has ids, so it can never denote other states.
+      .may_return = !choice.extension && !exports::ComparisonName::parse(choice.export_name),
       .is_client_restricted = peer.role == rpc::PeerRole::client,
       .client_name = peer.name};
   if (choice.join) {

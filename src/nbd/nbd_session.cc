@@ -548,7 +548,7 @@ Task<Status> NbdSession::handle_block_status(const NbdRequestHeader& request) {
       const std::vector<exports::AllocationExtent> extents,
       co_await attachment_.get_allocation(request.offset, request.length, max_count));
   replies_.write_extents(request.cookie,
-                         std::span(extents).first(std::min(extents.size(), max_count)));
+                         std::span(extents).first(std::min(extents.size(), max_count)), choice_);
   co_return Status();
 }
 

@@ -1,5 +1,7 @@
 #include "nbd/reply_encoder.h"
 
+#include "nbd/client_handshake.h"
+
 namespace varve::nbd {
 namespace {
 
@@ -42,14 +44,30 @@ Buffer ReplyEncoder::encode_error(uint64_t cookie, const Status& status) const {
 }
 
 Buffer ReplyEncoder::encode_extents(uint64_t cookie,
-                                    std::span<const exports::AllocationExtent> extents) {
+                                    std::span<const exports::AllocationExtent> extents,
+                                    const ExportChoice& choice) {
+  // Two chunks take the space of one.
+  if (choice.has_allocation_context && choice.has_bitmap_context)
+    extents = extents.first(std::min(extents.size(), max_extent_count / 2));
   ByteWriter writer;
-  writer.write(make_chunk_header(cookie, NbdChunk::block_status,
-                                 sizeof(Big32) + extents.size() * sizeof(NbdExtent)));
-  writer.write(Big32(nbd_allocation_context_id));
-  for (const exports::AllocationExtent& extent : extents) {
-    const uint32_t state = extent.is_zero ? nbd_state_hole | nbd_state_zero : 0;
-    writer.write(NbdExtent{Big32(extent.length), state});
+  const auto write_chunk = [&](uint32_t context_id, bool is_last, auto get_state) {
+    NbdChunkHeader header = make_chunk_header(cookie, NbdChunk::block_status,
+                                              sizeof(Big32) + extents.size() * sizeof(NbdExtent));
+    if (!is_last) header.flags = 0;
+    writer.write(header);
+    writer.write(Big32(context_id));
+    for (const exports::AllocationExtent& extent : extents)
+      writer.write(NbdExtent{Big32(extent.length), get_state(extent)});
+  };
+  if (choice.has_allocation_context) {
+    write_chunk(nbd_allocation_context_id, !choice.has_bitmap_context, [&](const auto& extent) {
+      return (extent.is_zero ? nbd_state_hole | nbd_state_zero : 0U) |
+             (extent.is_unchanged && choice.extension ? nbd_state_varve_unchanged : 0U);
+    });
+  }
+  if (choice.has_bitmap_context) {
+    write_chunk(nbd_bitmap_context_id, /*is_last=*/true,
+                [](const auto& extent) { return extent.is_unchanged ? 0U : nbd_state_dirty; });
   }
   return writer.to_buffer();
 }

@@ -7,6 +7,8 @@
 
 namespace varve::nbd {
 
+struct ExportChoice;
+
 // A reply without its data.
 class ReplyHeader {
  public:
@@ -46,7 +48,9 @@ class ReplyEncoder {
   // size bytes of data must follow.
   ReplyHeader encode_data_header(uint64_t cookie, uint64_t offset, size_t size) const;
   Buffer encode_error(uint64_t cookie, const Status& status) const;
-  static Buffer encode_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents);
+  // One chunk for each context of choice.
+  static Buffer encode_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents,
+                               const ExportChoice& choice);
 
  private:
   bool has_structured_replies_;

@@ -27,8 +27,9 @@ class ReplyWriter final : public ReplyStream {
     write_reply(encoder_.encode_data_header(cookie, offset, get_total_size(data)).get_bytes(),
                 data);
   }
-  void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents) {
-    write_reply(ReplyEncoder::encode_extents(cookie, extents));
+  void write_extents(uint64_t cookie, std::span<const exports::AllocationExtent> extents,
+                     const ExportChoice& choice) {
+    write_reply(ReplyEncoder::encode_extents(cookie, extents, choice));
   }
 
   void send_byte_ahead() override;

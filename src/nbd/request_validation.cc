@@ -60,7 +60,7 @@ Status validate_request(const NbdRequestHeader& request, const exports::ExportIn
                       info.size_bytes);
   }
   if (command != NbdCommand::block_status) return {};
-  if (!choice.has_allocation_context) {
+  if (!choice.has_allocation_context && !choice.has_bitmap_context) {
     return make_error(invalid, "block status needs the context {}", nbd_allocation_context);
   }
   // A reply must have at least one extent, and an extent must not be empty.

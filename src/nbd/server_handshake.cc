@@ -25,6 +25,27 @@ Status validate_option_end(const ByteReader& reader, NbdOption option) {
   return make_error(invalid, "the data of option={} does not match its length", option);
 }
 
+// base is a point of the same disk, or image:NAME. Returns nothing unless the peer may read both
+// states, and neither can change. The client then gets no bitmap, instead of one that is clean.
+Task<Result<std::optional<exports::ComparisonName>>> resolve_comparison(ExportAccess access,
+                                                                        std::string export_name,
+                                                                        std::string_view base) {
+  constexpr std::string_view image_prefix = "image:";
+  exports::ComparisonName name{.target = export_name};
+  name.base = base.starts_with(image_prefix)
+                  ? std::string(base.substr(image_prefix.size()))
+                  : fmt::format("{}@{}", export_name.substr(0, export_name.find('@')), base);
+  if (exports::ComparisonName::parse(name.target) || exports::ComparisonName::parse(name.base) ||
+      !validate_export_name(name.format()).ok()) {
+    co_return std::nullopt;
+  }
+  const Result<exports::ExportInfo> info = co_await access.describe_export(name.format());
+  if (absl::IsNotFound(info.status()) || absl::IsPermissionDenied(info.status()))
+    co_return std::nullopt;
+  VARVE_CO_RETURN_IF_ERROR(info);
+  co_return exports::ComparisonName::parse(info->canonical_name);
+}
+
 }  // namespace
 
 ServerHandshake::ServerHandshake(std::unique_ptr<Socket> socket, const rpc::TlsContext* tls,
@@ -99,7 +120,7 @@ Task<Status> ServerHandshake::refuse_oversized_option(uint32_t length) {
   const Status status = make_error(invalid, "option={} has length={}, above max_length={}", option_,
                                    length, nbd_max_option_size);
   if (option_ == NbdOption::export_name) co_return status;
-  if (option_ == NbdOption::set_meta_context) allocation_export_name_.reset();
+  if (option_ == NbdOption::set_meta_context) contexts_ = {};
   queue_reply(NbdOptionReply::error_too_big, to_bytes(get_wire_message(status)));
   VARVE_CO_RETURN_IF_ERROR(co_await send_output());
   if (length > max_payload_size) co_return status;
@@ -168,7 +189,7 @@ Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data
       co_return is_empty;
     case NbdOption::list_meta_context:
     case NbdOption::set_meta_context:
-      co_return handle_meta_context(data);
+      co_return co_await handle_meta_context(thread, std::move(data));
     case NbdOption::varve_attach:
       co_return handle_attach_option(data);
     case NbdOption::varve_resumption_secret:
@@ -206,28 +227,41 @@ Status ServerHandshake::handle_start_tls() const {
   return is_secured_ ? make_error(invalid, "TLS has already been negotiated") : Status();
 }
 
-Status ServerHandshake::handle_meta_context(ByteSpan data) {
+Task<Status> ServerHandshake::handle_meta_context(const NbdThread& thread, Buffer data) {
   const bool is_listing = option_ == NbdOption::list_meta_context;
-  if (!is_listing) allocation_export_name_.reset();
+  if (!is_listing) contexts_ = {};
   if (!is_listing && !choice_.has_structured_replies) {
-    return make_error(invalid, "metadata contexts need structured replies");
+    co_return make_error(invalid, "metadata contexts need structured replies");
   }
   ByteReader reader(data);
-  const std::string_view export_name = read_sized_string(reader);
+  Contexts contexts{.export_name = std::string(read_sized_string(reader))};
   const uint32_t query_count = reader.read<Big32>();
-  bool is_selected = is_listing && query_count == 0;
+  contexts.has_allocation = is_listing && query_count == 0;
+  std::string_view bitmap_query;
   for (uint32_t index = 0; index < query_count && reader.is_valid(); ++index) {
     const std::string_view query = read_sized_string(reader);
-    is_selected |= query == nbd_allocation_context || (is_listing && query == "base:");
+    contexts.has_allocation |= query == nbd_allocation_context || (is_listing && query == "base:");
+    if (bitmap_query.empty() && query.starts_with(nbd_bitmap_context_prefix)) bitmap_query = query;
   }
-  VARVE_RETURN_IF_ERROR(validate_option_end(reader, option_));
-  if (!is_selected) return {};
-  if (!is_listing) allocation_export_name_ = export_name;
+  VARVE_CO_RETURN_IF_ERROR(validate_option_end(reader, option_));
+  if (!bitmap_query.empty()) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        contexts.bitmap,
+        co_await resolve_comparison(ExportAccess(thread, peer_), contexts.export_name,
+                                    bitmap_query.substr(nbd_bitmap_context_prefix.size())));
+  }
+  if (contexts.has_allocation)
+    queue_context(is_listing ? 0 : nbd_allocation_context_id, nbd_allocation_context);
+  if (contexts.bitmap) queue_context(is_listing ? 0 : nbd_bitmap_context_id, bitmap_query);
+  if (!is_listing) contexts_ = std::move(contexts);
+  co_return Status();
+}
+
+void ServerHandshake::queue_context(uint32_t context_id, std::string_view name) {
   ByteWriter reply;
-  reply.write(Big32(is_listing ? 0 : nbd_allocation_context_id));
-  reply.write_bytes(to_bytes(nbd_allocation_context));
+  reply.write(Big32(context_id));
+  reply.write_bytes(to_bytes(name));
   queue_reply(NbdOptionReply::meta_context, reply.get_bytes());
-  return {};
 }
 
 Status ServerHandshake::handle_attach_option(ByteSpan data) {
@@ -346,7 +380,12 @@ Task<Status> ServerHandshake::handle_list(const NbdThread& thread) {
 }
 
 void ServerHandshake::record_choice(std::string export_name) {
-  choice_.has_allocation_context = allocation_export_name_ == export_name;
+  choice_.has_allocation_context = contexts_.has_allocation && contexts_.export_name == export_name;
+  choice_.has_bitmap_context = contexts_.bitmap && contexts_.export_name == export_name;
+  if (choice_.has_bitmap_context) {
+    contexts_.bitmap->reports_holes = contexts_.has_allocation;
+    export_name = contexts_.bitmap->format();
+  }
   choice_.export_name = std::move(export_name);
   choice_time_ = Scheduler::get_current().get_monotonic_time();
   has_choice_ = true;
@@ -442,7 +481,10 @@ void ServerHandshake::queue_export_info(const exports::ExportInfo& info) {
       info.size_bytes % exports::min_block_size == 0 ? exports::min_block_size : 1;
   const std::array<Big32, 3> block_sizes{min_size, block_size, max_payload_size};
   queue_info(NbdInfo::block_sizes, get_object_bytes(block_sizes));
-  if (is_name_requested_) queue_info(NbdInfo::name, to_bytes(info.canonical_name));
+  const auto comparison = exports::ComparisonName::parse(info.canonical_name);
+  const bool hides_base = comparison && option_ == NbdOption::go && choice_.has_bitmap_context;
+  if (is_name_requested_)
+    queue_info(NbdInfo::name, to_bytes(hides_base ? comparison->target : info.canonical_name));
 }
 
 }  // namespace varve::nbd

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "exports/comparison_name.h"
 #include "nbd/client_handshake.h"
 #include "nbd/nbd_options.h"
 #include "nbd/nbd_thread.h"
@@ -64,7 +65,7 @@ class ServerHandshake {
   // These queue the replies that precede the acknowledgement, or return the option's error.
   Task<Status> handle_option(const NbdThread& thread, Buffer data);
   Status handle_start_tls() const;
-  Status handle_meta_context(ByteSpan data);
+  Task<Status> handle_meta_context(const NbdThread& thread, Buffer data);
   Status handle_attach_option(ByteSpan data);
   Status handle_resumption_secret(ByteSpan data);
   Status handle_join_option(ByteSpan data);
@@ -78,6 +79,7 @@ class ServerHandshake {
   void record_choice(std::string export_name);
 
   void queue_reply(NbdOptionReply type, ByteSpan data = {});
+  void queue_context(uint32_t context_id, std::string_view name);
   void queue_final_reply(const Status& status);
   void queue_names(NbdOptionReply type, const std::vector<std::string>& names);
   void queue_export_info(const exports::ExportInfo& info);
@@ -96,7 +98,13 @@ class ServerHandshake {
   std::shared_ptr<ChannelOrigin> origin_;
   NbdOption option_{};  // The one that is being handled.
   bool is_name_requested_ = false;
-  std::optional<std::string> allocation_export_name_;
+  // What the last NBD_OPT_SET_META_CONTEXT has selected.
+  struct Contexts {
+    std::string export_name;
+    bool has_allocation = false;
+    std::optional<exports::ComparisonName> bitmap;
+  };
+  Contexts contexts_;
   bool has_choice_ = false;
   ExportChoice choice_{.has_structured_replies = false};
   std::optional<NbdMultiplexOption> multiplex_option_;

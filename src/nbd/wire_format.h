@@ -29,6 +29,8 @@ inline constexpr size_t nbd_max_string_size = 4096;
 inline constexpr size_t nbd_max_option_size = 16 * 1024;
 inline constexpr std::string_view nbd_allocation_context = "base:allocation";
 inline constexpr uint32_t nbd_allocation_context_id = 1;
+inline constexpr std::string_view nbd_bitmap_context_prefix = "qemu:dirty-bitmap:";
+inline constexpr uint32_t nbd_bitmap_context_id = 2;
 inline constexpr size_t max_extent_count = 8192;  // Of one block status reply of Varve.
 inline constexpr uint32_t nbd_extension_version = 1;
 inline constexpr uint32_t nbd_multiplex_version = 1;
@@ -60,6 +62,9 @@ inline constexpr uint16_t nbd_command_flag_fast_zero = 1 << 4;
 inline constexpr uint16_t nbd_chunk_flag_done = 1 << 0;
 inline constexpr uint32_t nbd_state_hole = 1 << 0;
 inline constexpr uint32_t nbd_state_zero = 1 << 1;
+// In the allocation context of an exports::ComparisonName, for a client with the attach option.
+inline constexpr uint32_t nbd_state_varve_unchanged = 1U << 31;
+inline constexpr uint32_t nbd_state_dirty = 1 << 0;  // In the bitmap context.
 // In NbdAttachOption: the cookie of each write is its request number.
 inline constexpr uint32_t nbd_attach_flag_numbered = 1 << 0;
 // In NbdAttachOption: a server that is not the owner relays instead of redirecting.

@@ -114,9 +114,10 @@ TEST_P(NbdSessionTest, ReportsAllocation) {
     return;
   }
   EXPECT_THAT(call(request)->extents,
-              ElementsAre(FieldsAre(8192, true), FieldsAre(4096, false), FieldsAre(4096, true)));
+              ElementsAre(FieldsAre(8192, true, false), FieldsAre(4096, false, false),
+                          FieldsAre(4096, true, false)));
   request.flags = nbd_command_flag_req_one;
-  EXPECT_THAT(call(request)->extents, ElementsAre(FieldsAre(8192, true)));
+  EXPECT_THAT(call(request)->extents, ElementsAre(FieldsAre(8192, true, false)));
   EXPECT_EQ(cluster_.get_disk().last_max_extent_count, 1);
 }
 

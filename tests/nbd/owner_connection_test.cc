@@ -77,7 +77,7 @@ TEST_F(OwnerConnectionTest, ParsesEachKindOfReplyHoweverItIsSplit) {
                       to_string(encoder_.encode_success(2)) + encode_data(3, "abcdefg") +
                       to_string(nbd::ReplyEncoder::encode_floor(4, {.checksum = 9}));
   bytes += to_string_view(encoder_.encode_error(5, absl::ResourceExhaustedError("full")));
-  bytes += to_string_view(nbd::ReplyEncoder::encode_extents(6, extents));
+  bytes += to_string_view(nbd::ReplyEncoder::encode_extents(6, extents, nbd::ExportChoice()));
   for (size_t piece_size = 1; piece_size <= bytes.size(); ++piece_size) {
     send_bytes(bytes, piece_size);
     ASSERT_THAT(

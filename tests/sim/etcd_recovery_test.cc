@@ -86,6 +86,7 @@ TEST(EtcdRecoveryTest, LogThatIsRolledBackDuringTheRestartProvesNoAbsence) {
     cluster.get_etcd().lose_data();
     cluster.run_for(100ms);
     std::vector<simulator::SimulatedDisk::Snapshot> snapshots;
+    snapshots.reserve(3);
     for (size_t index = 0; index < 3; ++index)
       snapshots.push_back(cluster.get_host(index).get_disk().take_snapshot());
     VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 1));

@@ -129,8 +129,9 @@ std::vector<exports::AllocationExtent> align_extents(
   std::vector<exports::AllocationExtent> aligned_extents;
   uint64_t end = 0;
   uint64_t aligned_end = 0;
-  for (const auto& [length, is_zero] : extents) {
-    end += length;
+  for (const exports::AllocationExtent& extent : extents) {
+    const bool is_zero = extent.is_zero;
+    end += extent.length;
     const uint64_t boundary =
         is_zero && end != request_length
             ? align_down(end, exports::min_block_size)

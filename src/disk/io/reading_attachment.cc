@@ -97,8 +97,9 @@ Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allo
                                            is_coarse ? max_merged_extent_count : max_extent_count));
   extents = align_extents(extents, length);
   if (is_coarse) co_return std::vector{merge_short_holes(extents, min_coarse_hole_length)};
-  const auto& [first_length, is_hole] = extents.front();
-  if (max_extent_count == 1 && is_hole && first_length < std::min(length, min_coarse_hole_length)) {
+  const exports::AllocationExtent& first = extents.front();
+  if (max_extent_count == 1 && first.is_zero &&
+      first.length < std::min(length, min_coarse_hole_length)) {
     ++short_hole_count_;
   }
   co_return extents;

@@ -14,7 +14,7 @@ class ReadingAttachment : public exports::Attachment {
   std::optional<Buffer> try_read_cached(uint64_t offset, uint32_t length) final;
   // A client that walks a fragmented disk one extent at a time soon gets short holes as data.
   Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(
-      uint64_t offset, uint64_t length, size_t max_extent_count) final;
+      uint64_t offset, uint64_t length, size_t max_extent_count) override;
   Task<Status> prefetch(uint64_t offset, uint64_t length) final;
 
  protected:

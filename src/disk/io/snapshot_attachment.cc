@@ -1,5 +1,7 @@
 #include "disk/io/snapshot_attachment.h"
 
+#include "disk/catalog/retry.h"
+#include "disk/io/changed_extents.h"
 #include "disk/io/reading_attachment.h"
 #include "disk/io/snapshot_rate_limiter.h"
 
@@ -19,7 +21,7 @@ std::shared_ptr<SnapshotRateLimiter> get_rate_limiter(OwnedStream& holder, DiskI
   return limiter;
 }
 
-class SnapshotAttachment final : public ReadingAttachment {
+class SnapshotAttachment : public ReadingAttachment {
  public:
   SnapshotAttachment(exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
                      std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder)
@@ -58,8 +60,11 @@ class SnapshotAttachment final : public ReadingAttachment {
     co_return get_close_reason();
   }
 
- private:
+ protected:
   const history::BlockMap& get_block_map() const override { return *block_map_; }
+  const StreamState& get_stream() const { return holder_->get_state(); }
+
+ private:
   Status get_close_reason() const override {
     if (pin_->is_lost()) return absl::UnavailableError("the pin of the state has been removed");
     return holder_->is_fenced() ? absl::UnavailableError("this server has been fenced") : Status();
@@ -80,6 +85,69 @@ class SnapshotAttachment final : public ReadingAttachment {
       get_rate_limiter(*holder_, get_info().disk_id);
 };
 
+class ComparisonAttachment final : public SnapshotAttachment {
+ public:
+  ComparisonAttachment(exports::ExportInfo info, ComparedState target, ComparedState base,
+                       bool reports_holes)
+      : SnapshotAttachment(std::move(info), std::move(target.block_map), std::move(target.pin),
+                           std::move(target.holder)),
+        head_(std::move(target.head)),
+        sequence_(target.sequence),
+        base_(std::move(base)),
+        reports_holes_(reports_holes) {}
+
+  Task<Result<std::vector<exports::AllocationExtent>>> get_allocation(
+      uint64_t offset, uint64_t length, size_t max_extent_count) override {
+    VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
+    if (!page_.contains(offset)) VARVE_CO_RETURN_IF_ERROR(co_await load_page(offset));
+    std::vector<exports::AllocationExtent> changes =
+        page_.list_extents(offset, length, max_extent_count);
+    if (!reports_holes_) co_return changes;
+    uint64_t described_length = 0;
+    for (const exports::AllocationExtent& extent : changes) described_length += extent.length;
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto allocation,
+        co_await SnapshotAttachment::get_allocation(offset, described_length, max_extent_count));
+    co_return combine_extents(allocation, changes);
+  }
+
+ private:
+  Task<Result<history::DiffPage>> find_changes(uint64_t offset) {
+    history::HistoryContext& context = get_stream().context.history;
+    // The entries between the two states name the changed blocks, whichever layers were merged.
+    if (base_.disk_id == get_info().disk_id && head_.oldest_sequence <= base_.sequence &&
+        base_.sequence <= head_.last_sequence) {
+      return history::find_changed_extents(context, head_, base_.sequence, sequence_, offset);
+    }
+    return history::find_changed_extents(context, *base_.block_map, get_block_map(), offset);
+  }
+
+  Task<Status> load_page(uint64_t offset) {
+    const Semaphore::Permit lock = co_await page_mutex_.acquire();
+    if (page_.contains(offset)) co_return Status();
+    const uint64_t start_offset = align_down(offset, block_size);
+    Result<history::DiffPage> page =
+        co_await retry_with_backoff(get_stream().context.options.operation_timeout,
+                                    [&](bool) { return find_changes(start_offset); });
+    // Collection may have removed the pages of a state whose holder is fenced.
+    const bool is_missing = absl::IsNotFound(page.status()) || absl::IsDataLoss(page.status());
+    if (is_missing && !base_.holder->is_fenced())
+      co_return absl::DataLossError(page.status().message());
+    if (!page.ok()) co_return absl::UnavailableError(page.status().message());
+    page_ = ChangedExtents(start_offset, *std::move(page), base_.block_map->get_size_bytes(),
+                           get_info().size_bytes);
+    co_return Status();
+  }
+
+  const history::DiskHead head_;
+  const SequenceNumber sequence_;
+  const ComparedState base_;
+  const bool reports_holes_;
+  // Clients ask in ascending order, often for one extent at a time.
+  ChangedExtents page_;
+  Semaphore page_mutex_{1};
+};
+
 }  // namespace
 
 std::unique_ptr<exports::Attachment> open_snapshot_attachment(
@@ -87,6 +155,14 @@ std::unique_ptr<exports::Attachment> open_snapshot_attachment(
     std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder) {
   return std::make_unique<SnapshotAttachment>(std::move(info), std::move(block_map), std::move(pin),
                                               std::move(holder));
+}
+
+std::unique_ptr<exports::Attachment> open_comparison_attachment(exports::ExportInfo info,
+                                                                ComparedState target,
+                                                                ComparedState base,
+                                                                bool reports_holes) {
+  return std::make_unique<ComparisonAttachment>(std::move(info), std::move(target), std::move(base),
+                                                reports_holes);
 }
 
 }  // namespace varve::disk

@@ -12,4 +12,20 @@ std::unique_ptr<exports::Attachment> open_snapshot_attachment(
     exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
     std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder);
 
+// One side of a comparison. pin retains head as long as holder is not fenced.
+struct ComparedState {
+  DiskId disk_id{};
+  history::DiskHead head;
+  SequenceNumber sequence{};
+  std::unique_ptr<history::BlockMap> block_map;
+  std::unique_ptr<HeadPins::Pin> pin;
+  std::shared_ptr<OwnedStream> holder;
+};
+
+// Like open_snapshot_attachment for target, with the extents of an exports::ComparisonName.
+std::unique_ptr<exports::Attachment> open_comparison_attachment(exports::ExportInfo info,
+                                                                ComparedState target,
+                                                                ComparedState base,
+                                                                bool reports_holes);
+
 }  // namespace varve::disk

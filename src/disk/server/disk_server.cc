@@ -14,6 +14,7 @@
 #include "disk/ownership/owner_relay.h"
 #include "disk/server/owner_operations.h"
 #include "exports/attachment_name.h"
+#include "exports/comparison_name.h"
 #include "exports/snapshot_session_id.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
@@ -128,6 +129,8 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   if ((get_value(request.resumed_session_id) & snapshot_session_bit) != 0) {
     co_return co_await resume_snapshot(std::move(request));
   }
+  if (request.resumed_disk_id == DiskId{} && exports::ComparisonName::parse(request.export_name))
+    co_return co_await attach_comparison(std::move(request));
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
   locate_request.is_resumption = request.resumed_disk_id != DiskId{};
   locate_request.is_resumable = request.is_resumable;
@@ -192,6 +195,65 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
                                      std::move(pinned.holder));
 }
 
+Task<Result<DiskServer::NamedVersion>> DiskServer::find_compared_version(std::string export_name) {
+  VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(export_name));
+  if (version.is_live_disk()) {
+    co_return make_error(StatusCode::kInvalidArgument,
+                         "'{}' can change; only past states and images are compared", export_name);
+  }
+  version.name = format_qualified_name(version.record.name(), version.record.id());
+  co_return version;
+}
+
+// The session has no id, so a gateway reopens it by name, and fails once a state has expired.
+Task<Result<exports::AttachResult>> DiskServer::attach_comparison(exports::AttachRequest request) {
+  const exports::ComparisonName name = *exports::ComparisonName::parse(request.export_name);
+  std::vector<ComparedState> states;
+  exports::ExportInfo info;
+  for (const std::string& export_name : std::array{name.target, name.base}) {
+    VARVE_CO_ASSIGN_OR_RETURN(const NamedVersion version,
+                              co_await find_compared_version(export_name));
+    // Without its id, the name could have passed to another disk since its authorization.
+    if (export_name.substr(0, export_name.find('@')) != version.name) {
+      co_return make_error(StatusCode::kInvalidArgument, "'{}' in a comparison lacks its id",
+                           export_name);
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(PinnedVersion pinned,
+                              co_await pin_version(version.record, version.point));
+    const DiskId disk_id{version.record.id()};
+    VARVE_CO_ASSIGN_OR_RETURN(auto block_map,
+                              co_await snapshot_maps_.open_block_map(disk_id, pinned.version.head,
+                                                                     pinned.version.sequence));
+    if (states.empty())
+      info = make_snapshot_info(version.name, version.point, pinned.version, *block_map);
+    states.push_back({disk_id, std::move(pinned.version.head), pinned.version.sequence,
+                      std::move(block_map), std::move(pinned.pin), std::move(pinned.holder)});
+  }
+  info.canonical_name = std::move(request.export_name);
+  // The client's own names may have times such as "1m ago", which each connection resolves anew.
+  info.allows_multiple_connections = false;
+  co_return open_comparison_attachment(std::move(info), std::move(states[0]), std::move(states[1]),
+                                       name.reports_holes);
+}
+
+Task<Result<exports::ExportInfo>> DiskServer::describe_comparison(std::string export_name) {
+  exports::ComparisonName name = *exports::ComparisonName::parse(export_name);
+  exports::ExportInfo info;
+  for (std::string* state_name : std::array{&name.base, &name.target}) {
+    VARVE_CO_ASSIGN_OR_RETURN(const NamedVersion named,
+                              co_await find_compared_version(*state_name));
+    VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
+                              co_await resolve_version(named.record, named.point));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto block_map,
+                              co_await snapshot_maps_.open_block_map(
+                                  DiskId{version.record.id()}, version.head, version.sequence));
+    info = make_snapshot_info(named.name, named.point, version, *block_map);
+    *state_name = info.canonical_name;
+  }
+  info.canonical_name = name.format();
+  co_return info;
+}
+
 Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachRequest request) {
   const Duration timeout = context_.options.operation_timeout;
   // A thread without a stream has no pin to reclaim, and cannot create a stream without etcd.
@@ -249,6 +311,8 @@ Task<Result<exports::AttachResult>> DiskServer::resume_snapshot(exports::AttachR
 }
 
 Task<Result<exports::ExportInfo>> DiskServer::describe_export(std::string export_name) {
+  if (exports::ComparisonName::parse(export_name))
+    co_return co_await describe_comparison(std::move(export_name));
   if (exports::AttachmentName::has_attachment(export_name)) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto name, exports::AttachmentName::parse(export_name));
     export_name = format_qualified_name(name.disk_name, get_value(name.disk_id));

@@ -83,6 +83,10 @@ class DiskServer final : public exports::ExportProvider {
                                                             exports::AttachRequest request);
   Task<Result<exports::AttachResult>> attach_snapshot(NamedVersion version, SessionId session_id,
                                                       std::string gateway_name, bool is_resumption);
+  // Fails for the present state of a disk. The name of the result has the disk's id.
+  Task<Result<NamedVersion>> find_compared_version(std::string export_name);
+  Task<Result<exports::AttachResult>> attach_comparison(exports::AttachRequest request);
+  Task<Result<exports::ExportInfo>> describe_comparison(std::string export_name);
   Task<Result<exports::AttachResult>> resume_snapshot(exports::AttachRequest request);
   Task<Result<OwnerResponse>> try_call_owner(OwnerRequest request);
   Task<Result<NodeId>> find_owner(DiskId disk_id);

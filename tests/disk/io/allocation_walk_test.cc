@@ -28,7 +28,7 @@ TEST(AllocationWalkTest, LongWalkByOneExtentGetsShortHolesAsDataAndOtherRequests
     return cluster.run(cluster.get_node(0).call(std::move(request))).value().front();
   };
   for (uint64_t offset = 0; offset < disk_size;) {
-    const auto [length, is_zero] = get_first_extent(offset, 1);
+    const auto [length, is_zero, is_unchanged] = get_first_extent(offset, 1);
     const uint64_t block = offset % period_size / block_size;
     const bool is_coarse = offset >= 512 * period_size;
     ASSERT_EQ(is_zero, block % 2 == 1) << "offset=" << offset;

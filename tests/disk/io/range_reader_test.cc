@@ -23,8 +23,8 @@ TEST(AlignExtentsTest, CountsAPartlyZeroUnitAsData) {
     for (const int64_t length : lengths)
       extents.push_back({static_cast<uint64_t>(std::abs(length)), length < 0});
     SignedLengths actual_lengths;
-    for (const auto& [length, is_zero] : align_extents(extents, request_length))
-      actual_lengths.push_back((is_zero ? -1 : 1) * static_cast<int64_t>(length));
+    for (const exports::AllocationExtent& extent : align_extents(extents, request_length))
+      actual_lengths.push_back((extent.is_zero ? -1 : 1) * static_cast<int64_t>(extent.length));
     EXPECT_EQ(actual_lengths, expected_lengths);
   }
 }
