@@ -249,8 +249,16 @@ Task<Result<bool>> BlockPutter::try_put_blocks(Put& put, bool respects_claims) {
 
 Task<> BlockPutter::adopt_stripes(Put& put, std::span<const KnownCopies> copies,
                                   Locators& locators) {
-  // A later attempt has only some blocks of a stripe.
-  std::set<StripeId> ids = std::exchange(put.candidate_ids, {});
+  if (put.candidate_ids.empty()) co_return;
+  std::set<StripeId> ids = put.candidate_ids;
+  // A stripe remains a candidate only if this attempt stores none of its blocks. The claims on all
+  // of them may be those of a publication of the same stripe that has failed.
+  std::set<StripeId> decided_ids;
+  StripeInserter add_stripe(decided_ids);
+  for (size_t index = 0; index < put.sources.size(); ++index) {
+    if (!copies[index].is_claimed) add_stripe(put.sources[index].fragment_id.stripe_id);
+  }
+  for (const StripeId& id : decided_ids) put.candidate_ids.erase(id);
   for (size_t index = 0; index < put.sources.size() && !put.keeps_duplicates; ++index) {
     if (is_stored_elsewhere(copies[index], locators[index], &put.sources[index]))
       ids.erase(put.sources[index].fragment_id.stripe_id);

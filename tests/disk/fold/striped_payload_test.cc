@@ -77,6 +77,18 @@ class StripedPayloadScenario : public DiskCluster {
     return run(get_node(0).call(list(get_node(0).get_context())));
   }
 
+  void claim_blocks(const std::string& contents) {
+    const auto claim = [](meta::NodeContext context, std::vector<Hash> hashes) -> Task<> {
+      store::PlacementView placement(context.meta);
+      while (placement.get_table()->groups.empty()) co_await placement.wait_for_change();
+      store::StorePeers peers(context, placement, {});
+      store::FragmentClient fragments(context, placement, peers);
+      const store::FragmentClient::Request request;
+      co_await fragments.find_copies(request, store::find_or_claim_copies_method, hashes);
+    };
+    run(get_node(0).call(claim(get_node(0).get_context(), compute_block_hashes(contents))));
+  }
+
   Status get_by_hash(const std::string& contents) {
     return run(get_node(0).call(get_store(0).get_many(compute_block_hashes(contents),
                                                       store::CachePolicy::verify)))
@@ -186,6 +198,17 @@ TEST(StripedPayloadTest, FoldPutsOnlyTheNewBlocksOfAStripeWithADuplicate) {
     EXPECT_OK(cluster.check_contents(0, "a", text));
     EXPECT_OK(cluster.check_contents(0, "a@1", cluster.text));
   }
+}
+
+// A publication that has failed leaves such claims.
+TEST(StripedPayloadTest, FoldKeepsAStripeWhoseBlocksNobodyStoresAfterClaimingThem) {
+  StripedPayloadScenario cluster;
+  ASSERT_OK(cluster.write_striped(cluster.client, cluster.text));
+  cluster.claim_blocks(cluster.text);
+  const double reloaded_count = get_reloaded_block_count();
+  ASSERT_OK(cluster.fold_disk("a"));
+  EXPECT_EQ(get_reloaded_block_count(), reloaded_count);
+  EXPECT_OK(cluster.get_by_hash(cluster.text));
 }
 
 TEST(StripedPayloadTest, EntryWaitsForEveryFragment) {
