@@ -212,17 +212,17 @@ TEST(StripedPayloadTest, FoldKeepsAStripeWhoseBlocksNobodyStoresAfterClaimingThe
 }
 
 TEST(StripedPayloadTest, EntryWaitsForEveryFragment) {
-  expect_rule_is_necessary("stripe.write_awaits_every_fragment", "lacks fragments", []() -> Status {
+  expect_rule_is_necessary("stripe.write_awaits_every_fragment", "store node has", []() -> Status {
     StripedPayloadScenario cluster;
     for (const size_t index : {3, 4})
       cluster.get_network().block_one_way(cluster.get_host(0), cluster.get_host(index));
     const Buffer reference = cluster.store_text(cluster.client, cluster.text);
     VARVE_RETURN_IF_ERROR(cluster.write_reference(cluster.client, cluster.text, reference));
-    for (const size_t index : {3, 4}) cluster.get_host(index).cut_power();
+    for (const size_t index : {3, 4})
+      cluster.get_network().reset_connections({&cluster.get_host(0), &cluster.get_host(index)});
     cluster.get_network().unblock_all();
-    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
-    if (!reference.empty() && cluster.list_stripes().begin()->second.count_fragments() < 5)
-      return absl::DataLossError("an acknowledged write lacks fragments");
+    for (const size_t index : {1, 2}) cluster.get_host(index).kill();
+    for (const size_t index : {1, 2}) VARVE_RETURN_IF_ERROR(cluster.roll_back_store(index));
     return cluster.check_contents(0, "a", cluster.text);
   });
 }
