@@ -123,7 +123,7 @@ Status parse_map(const InputJson& value, const std::string& path, const Field& f
                  Message& message) {
   if (!value.is_object()) return make_field_error(path, "expected an object of strings");
   for (const auto& [key, element] : value.items()) {
-    VARVE_ASSIGN_OR_RETURN(std::string text, parse_text(element, path + "." + key));
+    VARVE_ASSIGN_OR_RETURN(std::string text, parse_text(element, fmt::format("{}.{}", path, key)));
     Message& entry = *message.GetReflection()->AddMessage(&message, &field);
     entry.GetReflection()->SetString(&entry, field.message_type()->map_key(), key);
     entry.GetReflection()->SetString(&entry, field.message_type()->map_value(), std::move(text));

@@ -267,21 +267,36 @@ TEST_F(IsolationTest, EqualNamesDenoteDifferentDisks) {
   EXPECT_EQ(cluster_.read_text("acme/secret@1", 4).value(), "text");
 }
 
+// The node is paused during the revocation, so it knows no revision that would expose a stale read.
 TEST(TokenTest, RevokedTokenIsRefusedWithinASecondDespiteStaleReads) {
   expect_rule_is_necessary("api.token_reads_are_current", "the revoked token", [] {
     ApiCluster cluster;
-    const std::string token = cluster.issue_token("acme", "viewer");
-    cluster.expect_success({"GET", acme, "", token, "", 1});
-    cluster.expect_success({"DELETE", acme + "/tokens/viewer-1"});
-    cluster.get_etcd().get_options().stale_read_probability = 1;
-    cluster.get_etcd().get_options().max_stale_revision_count = 100;
-    cluster.run_for(600ms);
-    for (int count = 0; count < 50; ++count) {
-      if (cluster.call({"GET", acme, "", token, "", 1}).status != 401)
+    simulator::SimulatedEtcdOptions& etcd = cluster.get_etcd().get_options();
+    etcd.max_stale_revision_count = 100;
+    for (int number = 1; number <= 20; ++number) {
+      etcd.stale_read_probability = 0;
+      const std::string token = cluster.issue_token("acme", "viewer");
+      cluster.expect_success({"GET", acme, "", token, "", 1});
+      cluster.get_host(1).pause();
+      meta::Transaction revocation;
+      revocation.mutations.push_back({fmt::format("tokens/acme/viewer-{}", number), std::nullopt});
+      cluster.get_etcd().apply(revocation);
+      etcd.stale_read_probability = 1;
+      cluster.schedule_after(600ms, [&] { cluster.get_host(1).resume(); });
+      if (cluster.call({"GET", "/v1/images", "", token, "", 1}).status != 401)
         return absl::InternalError("the revoked token was accepted");
     }
     return Status();
   });
+}
+
+TEST(TokenTest, RevocationReachesANodeThatHasCachedTheToken) {
+  ApiCluster cluster;
+  const std::string token = cluster.issue_token("acme", "viewer");
+  cluster.expect_success({"GET", acme, "", token, "", 1});
+  cluster.expect_success({"DELETE", acme + "/tokens/viewer-1"});
+  cluster.run_for(500ms);
+  EXPECT_THAT(cluster.call({"GET", acme, "", token, "", 1}), HasStatus(401));
 }
 
 TEST(TokenTest, TokenIsNotStoredAndIssuesNoStrongerOne) {

@@ -1,3 +1,5 @@
+#include "disk/catalog/quota.h"
+
 #include "api/api_cluster.h"
 #include "runtime/combinators.h"
 
@@ -99,6 +101,19 @@ TEST_F(QuotaTest, LimitsOfEachDiskApplyToOldNewAndUndeletedOnes) {
               ExceedsQuota());
   EXPECT_THAT(call("PATCH", "/disks/new", R"({"max_iops": 10})"), HasStatus(200));
   EXPECT_EQ(call("POST", "/disks", R"({"name": "x", "source": "new"})").body["max_iops"], 10);
+}
+
+TEST_F(QuotaTest, DeletedDisksAreBoundedButCanBeUndeleted) {
+  set_quota(R"({"max_disks": 5})");
+  cluster_.create_disk(acme, "a");
+  call("DELETE", "/disks/a");
+  for (uint64_t index = 2; index < disk::min_deleted_disk_limit; ++index)
+    cluster_.get_etcd().put(fmt::format("project_deleted_names/acme/x/{:016x}", index), "");
+  cluster_.create_disk(acme, "b");
+  call("DELETE", "/disks/b");
+  EXPECT_THAT(cluster_.call(make_creation("c", 1)), ExceedsQuota());
+  EXPECT_THAT(call("POST", "/disks/a:undelete"), HasStatus(200));
+  EXPECT_THAT(cluster_.call(make_creation("c", 1)), HasStatus(200));
 }
 
 TEST_F(QuotaTest, ReservationOfAFailedNodeEndsWithItsChange) {

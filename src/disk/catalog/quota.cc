@@ -83,7 +83,7 @@ bool limits_usage(const Quota& quota) {
 
 Status check_usage(const ProjectRecord& project, const ProjectUsage& usage, Growth growth) {
   const Quota& quota = project.quota();
-  if (growth == Growth::new_disk && exceeds_limit(usage.disk_count, quota.max_disk_count())) {
+  if (growth != Growth::larger_disk && exceeds_limit(usage.disk_count, quota.max_disk_count())) {
     return make_error(StatusCode::kResourceExhausted,
                       "the quota of project '{}' is {} disks and images, and it would have {}",
                       project.name(), quota.max_disk_count(), usage.disk_count);
@@ -94,8 +94,29 @@ Status check_usage(const ProjectRecord& project, const ProjectUsage& usage, Grow
                     project.name(), quota.max_provisioned_bytes(), usage.provisioned_bytes);
 }
 
+// The count is a hint, since this limit only protects etcd.
+Task<Status> check_deleted_count(meta::MetaStore& meta, const ProjectRecord& project,
+                                 meta::Revision revision) {
+  constexpr uint64_t deleted_disks_per_disk = 10;
+  const uint64_t disk_limit = std::min<uint64_t>(project.quota().max_disk_count(), UINT32_MAX);
+  if (disk_limit == 0) co_return Status();
+  const uint64_t limit = std::max(min_deleted_disk_limit, deleted_disks_per_disk * disk_limit);
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::ChangeList deleted,
+      co_await meta.list_changes(
+          format_scoped_key(deleted_name_key_prefix, make_scoped_name(project.name(), "")),
+          revision));
+  if (deleted.key_count < limit) co_return Status();
+  co_return make_error(StatusCode::kResourceExhausted,
+                       "the quota of project '{}' is {} deleted disks and images; wait until the "
+                       "retention of some has ended, or undelete one",
+                       project.name(), limit);
+}
+
 Task<Status> check_reservation(meta::MetaStore& meta, ProjectRecord project,
                                meta::Revision own_revision, Growth growth) {
+  if (growth == Growth::new_disk)
+    VARVE_CO_RETURN_IF_ERROR(co_await check_deleted_count(meta, project, own_revision));
   for (meta::Revision revision = own_revision;;) {
     VARVE_CO_ASSIGN_OR_RETURN(
         const ProjectUsage usage,

@@ -17,6 +17,11 @@ struct ProjectUsage {
 uint64_t get_provisioned_bytes(const DiskRecord& record);
 Task<Result<ProjectUsage>> measure_project_usage(meta::MetaStore& meta, std::string project_name);
 
+// Each deleted disk keeps its record in etcd until its retention ends. A project with a limit on
+// its disks gets no new one while it has this many deleted ones, or ten times that limit if it is
+// more.
+inline constexpr uint64_t min_deleted_disk_limit = 10'000;
+
 // The quota's errors have the code kResourceExhausted. These check values that a request names.
 Status check_retention(const ProjectRecord& project, uint64_t retention_ns);
 Status check_max_iops(const ProjectRecord& project, uint64_t max_iops);
@@ -27,7 +32,7 @@ void inherit_limits(DiskRecord& disk, const DiskRecord& source);
 void fit_rate_limits(DiskRecord& disk, const Quota& quota);
 void fit_settings(DiskRecord& disk, const Quota& quota);
 
-enum class Growth { new_disk, larger_disk };
+enum class Growth { new_disk, undeleted_disk, larger_disk };
 
 std::string get_reservation_prefix(std::string_view project_name);
 

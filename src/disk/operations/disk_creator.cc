@@ -51,7 +51,6 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationG
   if (status.message() == commit_conflict_message)
     status = co_await retry_with_backoff(timeout, attempt_creation);
   VARVE_CO_RETURN_IF_ERROR(status);
-  co_await release_reservation(context_.meta, std::move(creation.reservation));
   co_return record;
 }
 
@@ -132,6 +131,8 @@ Task<Status> DiskCreator::try_create_disk(Creation& creation) {
   if (is_rule_enforced("disk.create_requires_gc_epoch"))
     meta::require_gc_epoch(transaction, gc_epoch);
   transaction.require_revision(get_project_key(get_project_name(record.name())), project_revision);
+  if (creation.reservation.exists())
+    transaction.mutations.push_back({creation.reservation.key, std::nullopt});
   guard.add_comparison(transaction);
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await creations_.commit(std::move(transaction)));

@@ -75,7 +75,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Opera
   VARVE_CO_ASSIGN_OR_RETURN(
       meta::KeyValue reservation,
       co_await reserve_disk(context.meta, disk.value.name(), get_provisioned_bytes(disk.value),
-                            Growth::new_disk, guard));
+                            Growth::undeleted_disk, guard));
   VARVE_CO_ASSIGN_OR_RETURN(
       const VersionedProject project,
       co_await read_project(context.meta, std::string(get_project_name(disk.value.name()))));
