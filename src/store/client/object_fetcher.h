@@ -97,7 +97,7 @@ class ObjectFetcher {
   struct BulkFetch {
     std::vector<size_t> list_unlocated_indexes() const;
     // Stores the intact elements of blocks at these indexes of contents.
-    Task<> verify_blocks(std::span<const size_t> indexes, std::vector<EncodedObject> blocks);
+    Task<> verify_blocks(std::span<const size_t> indexes, std::span<const EncodedObject> blocks);
 
     std::span<const Hash> hashes;
     std::vector<Buffer> contents{hashes.size()};

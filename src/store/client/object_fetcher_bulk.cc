@@ -4,7 +4,6 @@
 
 #include "base/slices.h"
 #include "runtime/combinators.h"
-#include "runtime/cross_thread.h"
 #include "store/client/object_fetcher.h"
 #include "store/object_encoding.h"
 
@@ -16,17 +15,6 @@ namespace {
 constexpr std::array<size_t, 2> sample_distances{64, 16};
 // The lanes of compute_hashes. The blocks are hashed while they are in the processor's cache.
 constexpr size_t verification_step_block_count = 16;
-// More blocks would delay the loop's other requests by longer than a worker's wake-up takes.
-constexpr size_t min_worker_block_count = 96;
-
-std::vector<Buffer> decode_in_steps(std::span<const EncodedObject> blocks) {
-  std::vector<Buffer> contents;
-  contents.reserve(blocks.size());
-  for (const auto step : split_into_slices(blocks, verification_step_block_count)) {
-    std::ranges::move(decode_blocks(step), std::back_inserter(contents));
-  }
-  return contents;
-}
 
 // Where two samples are in one stripe, the blocks between and around them are likely to be too.
 std::set<FragmentId> select_fragments(std::span<const std::optional<FragmentRange>> locators,
@@ -56,16 +44,10 @@ std::vector<size_t> ObjectFetcher::BulkFetch::list_unlocated_indexes() const {
 }
 
 Task<> ObjectFetcher::BulkFetch::verify_blocks(std::span<const size_t> indexes,
-                                               std::vector<EncodedObject> blocks) {
+                                               std::span<const EncodedObject> blocks) {
   auto next_index = indexes.begin();
-  if (blocks.size() >= min_worker_block_count) {
-    auto decode = [blocks = std::move(blocks)] { return decode_in_steps(blocks); };
-    std::vector<Buffer> results = co_await run_in_worker(std::move(decode));
-    for (Buffer& result : results) contents[*next_index++] = std::move(result);
-    co_return;
-  }
-  for (const auto step : split_into_slices(std::span(blocks), verification_step_block_count)) {
-    if (next_index != indexes.begin()) co_await yield_if_due(Priority::client);
+  for (const auto step : split_into_slices(blocks, verification_step_block_count)) {
+    co_await yield_if_due(Priority::client);
     for (Buffer& result : decode_blocks(step)) contents[*next_index++] = std::move(result);
   }
 }
@@ -102,9 +84,9 @@ Task<> ObjectFetcher::locate_and_read(BulkFetch& bulk, RangeReader::Mode mode) {
     indexes.push_back(index);
     entries.push_back({bulk.hashes[index], *locator});
   }
-  StripeReader::LoadedBlocks loaded = co_await stripes_.load_blocks(entries, mode);
+  const StripeReader::LoadedBlocks loaded = co_await stripes_.load_blocks(entries, mode);
   count_fetched_objects(std::ranges::count_if(loaded.statuses, &Status::ok));
-  co_await bulk.verify_blocks(indexes, std::move(loaded.blocks));
+  co_await bulk.verify_blocks(indexes, loaded.blocks);
 }
 
 Task<std::vector<LocationHint>> ObjectFetcher::locate_runs(std::span<const Hash> hashes) {
@@ -212,7 +194,7 @@ Task<> ObjectFetcher::ask_owner_in_bulk(NodeId id, BulkFetch& bulk,
   }
   records.resize(block_indexes.size());
   count_fetched_objects(records.size());
-  co_await bulk.verify_blocks(block_indexes, std::move(records));
+  co_await bulk.verify_blocks(block_indexes, records);
   stop_awaiting();
 }
 

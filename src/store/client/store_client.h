@@ -84,6 +84,7 @@ class StoreClient : public ObjectStore {
   Task<T> delegate_fetch(Task<T> (StoreClient::*method)(BlockReferences), BlockReferences blocks);
   Task<Status> run_prefetch(BlockReferences blocks);
   Task<Result<ScannedBlocks>> run_scan(BlockReferences blocks);
+  Task<Result<std::vector<Buffer>>> run_bulk_fetch(BlockReferences blocks);
   bool may_store_hints() const;
   Task<> poll_headroom_once_needed();
   // Uses the object class, the epoch and the priority of request.

@@ -83,12 +83,19 @@ Task<Status> StoreClient::read_in_bulk(const BlockReferences& blocks, std::span<
   for (size_t index = 0; index < contents.size(); ++index) {
     if (!contents[index].empty()) missing_blocks.hashes[index] = Hash{};
   }
-  std::vector<Buffer> fetched = co_await fetcher_.try_fetch_in_bulk(missing_blocks);
+  VARVE_CO_ASSIGN_OR_RETURN(auto fetched, co_await delegate_fetch(&StoreClient::run_bulk_fetch,
+                                                                  std::move(missing_blocks)));
   for (size_t index = 0; index < contents.size(); ++index) {
     if (contents[index].empty()) contents[index] = std::move(fetched[index]);
   }
-  missing_blocks.hints.clear();
-  co_return co_await fetch_missing(missing_blocks, contents, CachePolicy::scan);
+  co_return Status();
+}
+
+Task<Result<std::vector<Buffer>>> StoreClient::run_bulk_fetch(BlockReferences blocks) {
+  std::vector<Buffer> contents = co_await fetcher_.try_fetch_in_bulk(blocks);
+  blocks.hints.clear();
+  VARVE_CO_RETURN_IF_ERROR(co_await fetch_missing(blocks, contents, CachePolicy::scan));
+  co_return contents;
 }
 
 template <typename T>
