@@ -47,7 +47,7 @@ Task<> ObjectFetcher::BulkFetch::verify_blocks(std::span<const size_t> indexes,
                                                std::span<const EncodedObject> blocks) {
   auto next_index = indexes.begin();
   for (const auto step : split_into_slices(blocks, verification_step_block_count)) {
-    co_await yield_if_due(Priority::client);
+    if (next_index != indexes.begin()) co_await yield_if_due(Priority::client);
     for (Buffer& result : decode_blocks(step)) contents[*next_index++] = std::move(result);
   }
 }
