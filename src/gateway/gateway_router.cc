@@ -12,8 +12,10 @@ namespace {
 constexpr int max_redirect_count = 4;
 // After this many failed attempts in a row, each further one is delayed.
 constexpr size_t undelayed_attempt_count = 2;
-constexpr Duration retry_delay_step = 10ms;
-constexpr Duration max_retry_delay = 250ms;
+constexpr size_t max_total_timeout_doubling_count = 2;
+// After a restart nothing suggests that the former server has failed, and all gateways may be
+// connecting to it.
+constexpr Duration former_server_response_timeout = 1s;
 constexpr Duration server_list_retry_delay = 1s;
 constexpr Duration idle_ping_interval = 1s;
 constexpr Duration former_server_poll_interval = 1s;
@@ -57,6 +59,20 @@ GatewayRouter::GatewayRouter(Runtime& runtime, GatewayOptions options)
   VARVE_CHECK(!options_.seed_addresses.empty(), "seed_addresses is empty");
   tasks_.spawn(refresh_server_list());
   tasks_.spawn(watch_routes());
+}
+
+// Only two nodes may fail, so a third failure means overload. An attempt that ends early then
+// discards the work of its server, and the next one needs a connection to a further server.
+GatewayRouter::AttemptTimeouts GatewayRouter::get_timeouts(size_t failed_attempt_count,
+                                                           size_t timed_out_count) const {
+  const auto get_factor = [](size_t count, size_t max_doubling_count) {
+    return 1 << std::min(subtract_saturating(count, undelayed_attempt_count), max_doubling_count);
+  };
+  const Duration total =
+      options_.attempt_timeout * get_factor(timed_out_count, max_total_timeout_doubling_count);
+  const Duration response =
+      options_.owner_watch.stall_timeout * get_factor(failed_attempt_count, 8);
+  return {std::min(response, total), total};
 }
 
 bool GatewayRouter::is_responsive(const std::string& address) {
@@ -150,32 +166,32 @@ Task<std::string> GatewayRouter::claim_least_used_server(std::vector<std::string
 }
 
 template <typename T>
-Task<T> GatewayRouter::run_attempt(const std::string& address, Duration response_timeout,
+Task<T> GatewayRouter::run_attempt(const std::string& address, AttemptTimeouts timeouts,
                                    Task<T> task) {
-  return run_with_timeout(options_.attempt_timeout, get_server(address).run_while_responsive(
-                                                        response_timeout, std::move(task)));
+  return run_with_timeout(
+      timeouts.total, get_server(address).run_while_responsive(timeouts.response, std::move(task)));
 }
 
 // Of two concurrent resumptions, the later would close the connection of the earlier.
 Task<Result<nbd::OpenResult>> GatewayRouter::open_on_server(std::string address,
                                                             nbd::ExportChoice choice,
-                                                            Duration response_timeout) {
+                                                            AttemptTimeouts timeouts) {
   const uint64_t session_id = choice.extension->resumed_session_id;
   const Resumption resumption{address, choice.extension->resumed_disk_id.value(), session_id};
   if (session_id != 0 && !pending_resumptions_.insert(resumption).second)
     co_return make_error(StatusCode::kUnavailable, "a resumption at address={} is pending",
                          address);
   const absl::Cleanup erase_resumption = [&] { pending_resumptions_.erase(resumption); };
-  co_return co_await run_attempt(address, response_timeout,
+  co_return co_await run_attempt(address, timeouts,
                                  get_server(address).open_export(std::move(choice)));
 }
 
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
-    std::string address, nbd::ExportChoice choice, Duration response_timeout,
+    std::string address, nbd::ExportChoice choice, AttemptTimeouts timeouts,
     std::string known_owner_address) {
   for (int redirect_count = 0; redirect_count <= max_redirect_count; ++redirect_count) {
     VARVE_CO_ASSIGN_OR_RETURN(nbd::OpenResult result,
-                              co_await open_on_server(address, choice, response_timeout));
+                              co_await open_on_server(address, choice, timeouts));
     if (auto* opened = std::get_if<nbd::OpenedExport>(&result)) {
       opened->may_be_relayed = choice.has_extension_flag(nbd::nbd_attach_flag_relay);
       co_return std::move(*opened);
@@ -217,11 +233,14 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::resume_export(nbd::ExportChoice c
 Task<Result<nbd::OpenedExport>> GatewayRouter::resume_after_restart(nbd::ExportChoice choice,
                                                                     std::string former_address) {
   if (former_address.empty()) return open_export(std::move(choice), true);
-  return hedge_at_former_server(open_export(choice, true), choice, former_address);
+  return hedge_at_former_server(
+      open_on_any_server(choice, former_address, OpenReason::gateway_restart), choice,
+      former_address);
 }
 
 // Only the owner can resume an attachment without etcd; every other node takes attempt_timeout to
-// fail. It is not asked first, because a failed owner that responds to pings takes as long.
+// fail. After a lost connection it is not asked first, because a failed owner that responds to
+// pings takes as long.
 Task<Result<nbd::OpenedExport>> GatewayRouter::hedge_at_former_server(
     Task<Result<nbd::OpenedExport>> search, nbd::ExportChoice choice, std::string address) {
   std::optional<Result<nbd::OpenedExport>> result;
@@ -237,10 +256,11 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::hedge_at_former_server(
 // Returns only if address itself serves the export.
 Task<Result<nbd::OpenedExport>> GatewayRouter::poll_former_server(nbd::ExportChoice choice,
                                                                   std::string address) {
-  while (true) {
+  for (size_t attempt_count = 0;; ++attempt_count) {
     co_await sleep_for(former_server_poll_interval);
+    if (attempt_count > 0) co_await retries_.wait_before_retry(attempt_count);
     Result<nbd::OpenResult> result =
-        co_await open_on_server(address, choice, options_.owner_watch.stall_timeout);
+        co_await open_on_server(address, choice, get_timeouts(attempt_count));
     if (!result.ok()) continue;
     if (auto* opened = std::get_if<nbd::OpenedExport>(&*result)) co_return std::move(*opened);
   }
@@ -253,29 +273,36 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportCho
   const bool has_failed = reason == OpenReason::lost_connection;
   is_server_list_suspect_ |= has_failed;
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  for (size_t attempt_count = 0;;) {
+  for (size_t attempt_count = 0, timed_out_count = 0;;) {
     std::vector<std::string> candidates = list_successors(address);
     if (!has_failed && can_take_disks(address))
       std::ranges::rotate(candidates, candidates.end() - 1);
     Status last_error;
     for (const std::string& candidate : candidates) {
+      // An owner that responds to pings must not be fenced sooner because this search is slow.
       if (has_failed) {
+        get_server(address).request_ping();
         choice.extension->owner_unresponsive_duration_ms =
-            (runtime_.get_monotonic_time() - start_time) / 1ms;
+            std::min(runtime_.get_monotonic_time() - start_time,
+                     get_server(address).get_unresponsive_duration()) /
+            1ms;
       }
-      // Only two nodes may fail, so a third timeout means overload, which more attempts prolong.
-      const Duration response_timeout =
-          options_.owner_watch.stall_timeout *
-          std::max<int64_t>(1, static_cast<int64_t>(attempt_count) - 1);
-      auto result = co_await follow_redirects(candidate, choice, response_timeout, {});
-      if (result.ok()) co_return std::move(**result);
+      AttemptTimeouts timeouts = get_timeouts(attempt_count, timed_out_count);
+      if (reason == OpenReason::gateway_restart && candidate == address)
+        timeouts.response = std::max(timeouts.response, former_server_response_timeout);
+      auto result = co_await follow_redirects(candidate, choice, timeouts, {});
+      if (result.ok()) {
+        retries_.record_success();
+        co_return std::move(**result);
+      }
       last_error = result.status();
       if (is_refusal(last_error) ||
           (reason == OpenReason::new_client && absl::IsUnauthenticated(last_error))) {
         co_return last_error;
       }
-      if (++attempt_count <= undelayed_attempt_count) continue;
-      co_await sleep_for(std::min<Duration>(retry_delay_step * attempt_count, max_retry_delay));
+      if (absl::IsDeadlineExceeded(last_error)) ++timed_out_count;
+      if (++attempt_count > undelayed_attempt_count)
+        co_await retries_.wait_before_retry(attempt_count);
     }
     spdlog::warn("no node serves export={} attempt_count={} last_error=\"{}\"", choice.export_name,
                  attempt_count, last_error);
@@ -288,8 +315,8 @@ Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(nbd::E
   const std::vector<std::string> addresses = list_successors(owner_address);
   if (addresses.size() == 1) co_return std::nullopt;
   const std::string& address = addresses[successor_index % (addresses.size() - 1)];
-  auto result = co_await follow_redirects(address, std::move(choice),
-                                          options_.owner_watch.stall_timeout, owner_address);
+  auto result = co_await follow_redirects(address, std::move(choice), get_timeouts(successor_index),
+                                          owner_address);
   if (result.ok() || is_refusal(result.status())) co_return result;
   co_return absl::UnavailableError(result.status().message());
 }
@@ -302,7 +329,8 @@ Task<Result<T>> GatewayRouter::query_server(std::string address, Query query) {
                               co_await get_server(address).start_handshake());
     co_return co_await query(handshake);
   };
-  co_return co_await run_attempt(address, 2 * options_.owner_watch.stall_timeout,
+  co_return co_await run_attempt(address,
+                                 {2 * options_.owner_watch.stall_timeout, options_.attempt_timeout},
                                  connect_and_query());
 }
 
@@ -365,7 +393,7 @@ Task<> GatewayRouter::watch_routes() {
     const MonotonicTime now = runtime_.get_monotonic_time();
     if (now >= ping_time || is_scan_due(now)) {
       if (now >= ping_time) {
-        ping_time = now + idle_ping_interval;
+        ping_time = nbd::get_aligned_time(now, idle_ping_interval);
         ping_servers_and_update_metrics();
       }
       has_unresponsive_server = scan_routes(now);
@@ -437,7 +465,8 @@ Task<> GatewayRouter::refresh_server_list() {
     const MonotonicTime refresh_time =
         runtime_.get_monotonic_time() + options_.server_list_refresh_interval;
     do {
-      co_await sleep_for(server_list_retry_delay);
+      co_await sleep_until(
+          nbd::get_aligned_time(runtime_.get_monotonic_time(), server_list_retry_delay));
     } while (!is_server_list_suspect_ && runtime_.get_monotonic_time() < refresh_time);
   }
 }

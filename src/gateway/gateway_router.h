@@ -6,6 +6,7 @@
 #include "gateway/gateway_metrics.h"
 #include "gateway/gateway_options.h"
 #include "gateway/owner_connection.h"
+#include "gateway/retry_pacer.h"
 #include "gateway/tick_follower.h"
 #include "nbd/remote_server.h"
 #include "runtime/serial_writer_detector.h"
@@ -69,7 +70,13 @@ class GatewayRouter {
   enum class OpenReason { new_client, gateway_restart, lost_connection };
   // A server's address, a disk id and an attachment id.
   using Resumption = std::tuple<std::string, uint64_t, uint64_t>;
+  // An attempt ends after its total time, or once its server has been unresponsive for the other.
+  struct AttemptTimeouts {
+    Duration response{};
+    Duration total{};
+  };
 
+  AttemptTimeouts get_timeouts(size_t failed_attempt_count, size_t timed_out_count = 0) const;
   bool is_responsive(const std::string& address);
   bool can_take_disks(const std::string& address);
   std::vector<std::string> order_candidates(std::vector<std::string> listed_addresses);
@@ -79,13 +86,13 @@ class GatewayRouter {
   Task<std::string> claim_least_used_server(std::vector<std::string> addresses);
 
   template <typename T>
-  Task<T> run_attempt(const std::string& address, Duration response_timeout, Task<T> task);
+  Task<T> run_attempt(const std::string& address, AttemptTimeouts timeouts, Task<T> task);
   template <typename T, typename Query>
   Task<Result<T>> query_server(std::string address, Query query);
   template <typename T, typename Query>
   Task<Result<T>> query_any_server(Query query);
   Task<Result<nbd::OpenResult>> open_on_server(std::string address, nbd::ExportChoice choice,
-                                               Duration response_timeout);
+                                               AttemptTimeouts timeouts);
   Task<Result<nbd::OpenedExport>> open_on_any_server(nbd::ExportChoice choice, std::string address,
                                                      OpenReason reason);
   Task<Result<nbd::OpenedExport>> poll_former_server(nbd::ExportChoice choice, std::string address);
@@ -94,7 +101,7 @@ class GatewayRouter {
                                                          std::string address);
   Task<Result<std::optional<nbd::OpenedExport>>> follow_redirects(std::string address,
                                                                   nbd::ExportChoice choice,
-                                                                  Duration response_timeout,
+                                                                  AttemptTimeouts timeouts,
                                                                   std::string known_owner_address);
   Task<> watch_routes();
   bool is_scan_due(MonotonicTime now) const;
@@ -118,6 +125,7 @@ class GatewayRouter {
   Condition needs_watch_;
   std::set<Resumption> pending_resumptions_;
   bool is_server_list_suspect_ = false;
+  RetryPacer retries_{runtime_};
   GatewayMetrics metrics_;
   Semaphore home_mutex_{1};
   Semaphore check_slots_{4};

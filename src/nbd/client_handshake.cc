@@ -91,6 +91,12 @@ Task<Result<ClientHandshake>> ClientHandshake::connect(Runtime& runtime, std::st
                                                        const rpc::TlsContext* tls,
                                                        std::string cluster_id) {
   VARVE_CO_ASSIGN_OR_RETURN(auto socket, co_await runtime.connect(std::move(address)));
+  co_return co_await start(std::move(socket), tls, std::move(cluster_id));
+}
+
+Task<Result<ClientHandshake>> ClientHandshake::start(std::unique_ptr<Socket> socket,
+                                                     const rpc::TlsContext* tls,
+                                                     std::string cluster_id) {
   ClientHandshake handshake{NbdConnection(std::move(socket))};
   VARVE_CO_RETURN_IF_ERROR(co_await handshake.exchange_greeting());
   if (tls != nullptr) {

@@ -8,6 +8,15 @@ namespace varve::nbd {
 namespace {
 
 constexpr Duration connect_timeout = 2500ms;
+// Once the server's kernel has accepted the connection, a new one would only queue behind it.
+constexpr Duration handshake_timeout = 20s;
+constexpr Duration min_retry_delay = 10ms;
+constexpr int max_retry_doubling_count = 5;
+// A silence may last this many times as long as a handshake of the last load_memory_duration did.
+constexpr int silence_factor = 4;
+constexpr Duration load_memory_duration = 1min;
+// An idle connection is probed only if nothing else has pinged it, as a gateway does every second.
+constexpr Duration max_idle_silence = 1250ms;
 constexpr Duration idle_timeout = 10s;
 constexpr int max_thread_redirect_count = 4;
 constexpr Duration probe_interval = 500ms;
@@ -20,21 +29,36 @@ Task<> send_ping(ClientHandshake handshake) { (co_await handshake.ping_server())
 }  // namespace
 
 Task<Result<ClientHandshake>> ConnectionPool::start_handshake(uint32_t thread_index) {
-  const auto is_open = [](const Entry& entry) {
-    return entry.connection && entry.connection->get_status().ok();
-  };
   std::shared_ptr<Entry> entry = entries_[thread_index];
-  if (entry == nullptr ||
-      (entry->connect_status.is_ready() &&
-       (!is_open(*entry) || entry->connection->get_unresponsive_duration() > connect_timeout))) {
+  if (entry == nullptr || needs_replacement(*entry)) {
     entry = entries_[thread_index] = std::make_shared<Entry>();
     tasks_.spawn(run_connection(thread_index, entry));
   }
   const Status status = co_await entry->connect_status.wait_for_value();
   VARVE_CO_RETURN_IF_ERROR(status);
-  if (!is_open(*entry))
+  if (!entry->connection || !entry->connection->get_status().ok())
     co_return make_error(StatusCode::kUnavailable, "address={} closed the connection", address_);
   co_return ClientHandshake(entry->connection->open_channel());
+}
+
+bool ConnectionPool::needs_replacement(const Entry& entry) const {
+  if (!entry.connect_status.is_ready()) return false;
+  if (!entry.connection) return context_.runtime.get_monotonic_time() >= entry.retry_time;
+  return !entry.connection->get_status().ok() ||
+         entry.connection->get_unresponsive_duration() >
+             std::max(connect_timeout, get_tolerated_silence());
+}
+
+Duration ConnectionPool::get_tolerated_silence() const {
+  if (context_.runtime.get_monotonic_time() > last_handshake_end_time_ + load_memory_duration)
+    return {};
+  return std::min(silence_factor * last_handshake_duration_, handshake_timeout);
+}
+
+Duration ConnectionPool::draw_retry_delay() {
+  const Duration delay = min_retry_delay * (1 << failure_count_);
+  failure_count_ = std::min(failure_count_ + 1, max_retry_doubling_count);
+  return delay - Duration(context_.runtime.get_random() % (delay.count() / 2));
 }
 
 Task<Result<OpenResult>> ConnectionPool::open_export(ExportChoice choice) {
@@ -52,8 +76,11 @@ Task<Result<OpenResult>> ConnectionPool::open_export(ExportChoice choice) {
 }
 
 void ConnectionPool::retire_connections() {
-  std::erase_if(entries_,
-                [](const auto& entry) { return entry.second->connect_status.is_ready(); });
+  const MonotonicTime time = context_.runtime.get_monotonic_time() - get_tolerated_silence();
+  std::erase_if(entries_, [&](const auto& entry) {
+    const std::optional<MultiplexedConnection>& connection = entry.second->connection;
+    return connection && connection->get_last_input_time() <= time;
+  });
 }
 
 MonotonicTime ConnectionPool::get_last_input_time() const {
@@ -64,12 +91,27 @@ MonotonicTime ConnectionPool::get_last_input_time() const {
   return time;
 }
 
-Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_index) {
-  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake,
-                            co_await ClientHandshake::connect(context_.runtime, address_,
-                                                              context_.tls, context_.cluster_id));
+Task<Result<NbdConnection>> ConnectionPool::run_handshake(std::unique_ptr<Socket> socket,
+                                                          uint32_t thread_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      ClientHandshake handshake,
+      co_await ClientHandshake::start(std::move(socket), context_.tls, context_.cluster_id));
   co_return co_await handshake.enter_multiplexing(
       {.thread_index = thread_index, .gateway_id = context_.gateway_id});
+}
+
+Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_index) {
+  Runtime& runtime = context_.runtime;
+  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<Socket> socket,
+                            co_await run_with_timeout(connect_timeout, runtime.connect(address_)));
+  const MonotonicTime start_time = runtime.get_monotonic_time();
+  Result<NbdConnection> connection =
+      co_await run_with_timeout(handshake_timeout, run_handshake(std::move(socket), thread_index));
+  if (connection.ok()) {
+    last_handshake_end_time_ = runtime.get_monotonic_time();
+    last_handshake_duration_ = last_handshake_end_time_ - start_time;
+  }
+  co_return connection;
 }
 
 // Silence alone can also mean a paused or overloaded server, whose connection is worth keeping. The
@@ -81,12 +123,16 @@ Task<> ConnectionPool::close_when_flow_is_lost(uint32_t thread_index,
     const auto is_silent = [&] {
       return connection.get_status().ok() && connection.get_last_input_time() == input_time;
     };
-    co_await sleep_for(probe_interval);
-    if (!is_silent() || !connection.has_channels()) continue;
+    const auto get_silence = [&] { return context_.runtime.get_monotonic_time() - input_time; };
+    co_await sleep_until(get_aligned_time(context_.runtime.get_monotonic_time(), probe_interval));
+    if (!is_silent() || !connection.has_channels() ||
+        get_silence() < (connection.has_unanswered_output() ? probe_interval : max_idle_silence))
+      continue;
     TaskGroup ping;
     ping.spawn(send_ping(ClientHandshake(connection.open_channel())));
     for (co_await sleep_for(probe_interval); is_silent(); co_await sleep_for(probe_interval)) {
-      if (!(co_await run_with_timeout(connect_timeout, connect_multiplexed(thread_index))).ok())
+      if (get_silence() < get_tolerated_silence() ||
+          !(co_await connect_multiplexed(thread_index)).ok())
         continue;
       // After a partition, TCP's next retransmission can take as long as the silence has lasted. A
       // gateway resumes sooner on a new connection, but the clients of a relay cannot resume.
@@ -109,10 +155,13 @@ Task<> ConnectionPool::close_when_flow_is_lost(uint32_t thread_index,
 }
 
 Task<> ConnectionPool::run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry) {
-  Result<NbdConnection> transport =
-      co_await run_with_timeout(connect_timeout, connect_multiplexed(thread_index));
+  Result<NbdConnection> transport = co_await connect_multiplexed(thread_index);
   entry->connect_status.set_value(transport.status());
-  if (!transport.ok()) co_return;
+  if (!transport.ok()) {
+    entry->retry_time = context_.runtime.get_monotonic_time() + draw_retry_delay();
+    co_return;
+  }
+  failure_count_ = 0;
   MultiplexedConnection& connection =
       entry->connection.emplace(*std::move(transport), context_.window_budget);
   connection.set_tick_handler(context_.handle_tick);

@@ -7,6 +7,11 @@
 
 namespace varve::nbd {
 
+// The first multiple of interval after time. Periodic tasks that sleep until then share a wake-up.
+inline MonotonicTime get_aligned_time(MonotonicTime time, Duration interval) {
+  return time - time.time_since_epoch() % interval + interval;
+}
+
 // What the ConnectionPools of one event loop share.
 struct ConnectionContext {
   Runtime& runtime;
@@ -18,7 +23,10 @@ struct ConnectionContext {
 };
 
 // The multiplexed connections to one server, one per server thread in use. They open on demand, and
-// close when they have no channels or their flow is lost. Thread: that of the context.
+// close when they have no channels or their flow is lost. A TLS handshake is the dearest request
+// that a client can make, so an overloaded server is asked for few: one that has begun may finish,
+// a failure delays the next, and the slower the last one was, the longer its connection may be
+// silent before it is replaced. Thread: that of the context.
 class ConnectionPool {
  public:
   ConnectionPool(ConnectionContext& context, std::string address)
@@ -29,8 +37,8 @@ class ConnectionPool {
   Task<Result<ClientHandshake>> start_handshake() { return start_handshake(last_thread_index_); }
   // Follows the disk to its thread, so a Redirect names another node.
   Task<Result<OpenResult>> open_export(ExportChoice choice);
-  // Later channels get new connections. TCP may not retransmit on the present ones for as long as
-  // an outage has lasted.
+  // Later channels get new connections in place of the silent ones, on which TCP may not retransmit
+  // for as long as an outage has lasted.
   void retire_connections();
   // Of the connections that are not retired.
   MonotonicTime get_last_input_time() const;
@@ -39,9 +47,15 @@ class ConnectionPool {
   struct Entry {
     std::optional<MultiplexedConnection> connection;
     Future<Status> connect_status;
+    MonotonicTime retry_time;  // Until then, a failure to connect is the result of each request.
   };
 
   Task<Result<ClientHandshake>> start_handshake(uint32_t thread_index);
+  bool needs_replacement(const Entry& entry) const;
+  // How long a silence the load of the server explains.
+  Duration get_tolerated_silence() const;
+  Duration draw_retry_delay();
+  Task<Result<NbdConnection>> run_handshake(std::unique_ptr<Socket> socket, uint32_t thread_index);
   Task<Result<NbdConnection>> connect_multiplexed(uint32_t thread_index);
   Task<> close_when_flow_is_lost(uint32_t thread_index, MultiplexedConnection& connection);
   Task<> run_connection(uint32_t thread_index, std::shared_ptr<Entry> entry);
@@ -50,6 +64,9 @@ class ConnectionPool {
   const std::string address_;
   std::map<uint32_t, std::shared_ptr<Entry>> entries_;  // By thread index.
   uint32_t last_thread_index_ = 0;
+  int failure_count_ = 0;  // Of consecutive attempts to connect.
+  Duration last_handshake_duration_{};
+  MonotonicTime last_handshake_end_time_;
   TaskGroup tasks_;
 };
 

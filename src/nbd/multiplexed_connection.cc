@@ -108,6 +108,7 @@ Task<> MultiplexedConnection::send_batches() {
     give_turns();
     unfinished_send_size_ = output_.get_size();
     if (unfinished_send_size_ == 0) continue;
+    has_unanswered_output_ = true;
     std::optional<Task<Status>> remainder = output_.start_send(socket, sender);
     if (remainder) status = co_await *remainder;
     unfinished_send_size_ = 0;
@@ -158,6 +159,7 @@ Task<Status> MultiplexedConnection::receive_frames() {
 // arrives. A credit of zero has no other effect, on older clients too.
 void MultiplexedConnection::record_input() {
   last_input_time_ = Scheduler::get_current().get_monotonic_time();
+  has_unanswered_output_ = false;
   if (!first_unanswered_input_time_) first_unanswered_input_time_ = last_input_time_;
   if (accept_channel_ && last_input_time_ - *first_unanswered_input_time_ >= keepalive_interval)
     write_frame(FrameType::credit, 0);

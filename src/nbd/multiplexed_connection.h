@@ -40,6 +40,8 @@ class MultiplexedConnection {
   // For how long nothing has arrived, although a channel was opened.
   Duration get_unresponsive_duration() const;
   MonotonicTime get_last_input_time() const { return last_input_time_; }
+  // True if a send has followed the last input.
+  bool has_unanswered_output() const { return has_unanswered_output_; }
 
   // Ends all channels. reason is an error.
   void close(Status reason);
@@ -73,6 +75,7 @@ class MultiplexedConnection {
   uint64_t tick_frame_count_ = 0;
   FrameQueue output_;
   size_t unfinished_send_size_ = 0;
+  bool has_unanswered_output_ = false;
   Condition has_output_;
   Condition has_sent_;
   absl::flat_hash_map<uint32_t, Channel*> channels_;

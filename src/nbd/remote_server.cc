@@ -82,7 +82,10 @@ std::optional<Duration> OwnerCheckSchedule::poll_owner(RemoteServer& owner, Dura
   }
   const MonotonicTime now = owner.get_runtime().get_monotonic_time();
   const Duration elapsed_time = last_check_time_ ? now - *last_check_time_ : Duration::max();
-  if (elapsed_time < (is_unresponsive ? options.response_timeout : check_interval_))
+  // The longer the checks have changed nothing, the likelier it is that the nodes are overloaded.
+  const Duration unresponsive_interval =
+      std::clamp(unresponsive_duration / 4, options.response_timeout, options.ping_timeout / 2);
+  if (elapsed_time < (is_unresponsive ? unresponsive_interval : check_interval_))
     return std::nullopt;
 
   last_check_time_ = now;

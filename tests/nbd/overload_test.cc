@@ -1,0 +1,74 @@
+#include "nbd/nbd_cluster.h"
+
+namespace varve::nbd {
+namespace {
+
+// A gateway with many disks, each of which has a pending write when its connection is reset.
+class OverloadTest : public testing::Test {
+ protected:
+  static constexpr size_t disk_count = 100;
+
+  OverloadTest() {
+    for (size_t index = 0; index < disk_count; ++index) {
+      const std::string name = fmt::format("disk-{}", index);
+      cluster_.get_exports().add_disk(name, block_size);
+      clients_.push_back(cluster_.connect(NbdCluster::gateway_address, name));
+    }
+  }
+
+  void reset_connections_and_write() {
+    for (size_t index = 0; index < NbdCluster::node_count; ++index)
+      cluster_.get_network().reset_connections({&cluster_.get_host(index), &gateway_host_});
+    cluster_.get_exports().attach_call_count = 0;
+    for (const auto& client : clients_) {
+      client->submit({NbdCommand::write, 0, 0, 1, make_filled_buffer(1, 1)},
+                     [this](const Result<NbdReply>& reply) { success_count_ += reply.ok(); });
+    }
+  }
+  bool wait_for_all_writes(Duration time_limit) {
+    return cluster_.run_until([this] { return success_count_ == disk_count; }, time_limit);
+  }
+
+  NbdCluster cluster_;
+  simulator::Host& gateway_host_ = cluster_.start_gateway();
+  std::vector<std::unique_ptr<NbdClient>> clients_;
+  size_t success_count_ = 0;
+};
+
+// Each connection takes 4.5 s to open, and each request 1.5 s.
+TEST_F(OverloadTest, SlowHandshakesFinish) {
+  for (size_t index = 0; index < NbdCluster::node_count; ++index)
+    cluster_.get_network().set_send_delay(cluster_.get_host(index), {1500ms, 1500ms});
+  reset_connections_and_write();
+  EXPECT_TRUE(wait_for_all_writes(30s));
+  EXPECT_LT(cluster_.get_exports().attach_call_count, 8 * disk_count);
+}
+
+TEST_F(OverloadTest, ResumptionsThatOutlastTheAttemptTimeoutFinish) {
+  cluster_.get_exports().attach_delay = 7s;
+  reset_connections_and_write();
+  EXPECT_TRUE(wait_for_all_writes(1min));
+}
+
+TEST_F(OverloadTest, DisksShareOneRateOfRetriesAndResumeTogether) {
+  cluster_.get_exports().isolated_nodes = {0, 1, 2, 3};
+  reset_connections_and_write();
+  cluster_.run_for(20s);
+  cluster_.get_exports().attach_call_count = 0;
+  cluster_.run_for(20s);
+  EXPECT_LT(cluster_.get_exports().attach_call_count, 20 * disk_count * 2 / 3);
+  ASSERT_EQ(success_count_, 0);
+  cluster_.get_exports().isolated_nodes.clear();
+  EXPECT_TRUE(wait_for_all_writes(1s));
+}
+
+TEST_F(OverloadTest, IdleGatewaySendsOnlyTwoPingsPerSecond) {
+  cluster_.run_for(30s);
+  const uint64_t initial_count = cluster_.get_network().get_send_count();
+  cluster_.run_for(100s);
+  // A ping and its reply, to the owner and to its successor; and three lists of the servers.
+  EXPECT_LT(cluster_.get_network().get_send_count() - initial_count, 100 * 4 * 3 / 2);
+}
+
+}  // namespace
+}  // namespace varve::nbd
