@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "nbd/batch_transport.h"
 #include "nbd/nbd_options.h"
 #include "rpc/tls.h"
 
@@ -22,6 +23,8 @@ struct GatewayOptions {
   size_t max_disks_per_home = 128;
   // The credential for connections to the nodes; null is plaintext.
   const rpc::TlsContext* tls = nullptr;
+  // If it is empty, the gateway uses only its own thread.
+  nbd::HelperChooser choose_helper;
   // The time that one node gets to complete a handshake, including a takeover.
   Duration attempt_timeout = 5s;
   // An owner that is unresponsive for this long, but healthy according to another node, is reached

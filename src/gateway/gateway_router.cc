@@ -55,7 +55,8 @@ GatewayRouter::GatewayRouter(Runtime& runtime, GatewayOptions options)
       gateway_id_(std::max<uint64_t>(runtime.get_random(), 1)),
       ticks_(runtime),
       servers_(runtime, options_.tls, options_.cluster_id, options_.owner_watch, gateway_id_,
-               std::bind_front(&TickFollower::handle_server_tick, &ticks_)) {
+               std::bind_front(&TickFollower::handle_server_tick, &ticks_),
+               options_.choose_helper) {
   VARVE_CHECK(!options_.seed_addresses.empty(), "seed_addresses is empty");
   tasks_.spawn(refresh_server_list());
   tasks_.spawn(watch_routes());

@@ -19,9 +19,7 @@ constexpr Duration close_delay = 100ms;
 }  // namespace
 
 Channel::Channel(MultiplexedConnection& connection, uint32_t id)
-    : connection_(&connection),
-      id_(id),
-      peer_address_(connection.connection_.get_socket().get_peer_address()) {
+    : connection_(&connection), id_(id), peer_address_(connection.transport_.get_peer_address()) {
   connection.channels_[id] = this;
 }
 

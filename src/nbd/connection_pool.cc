@@ -162,8 +162,8 @@ Task<> ConnectionPool::run_connection(uint32_t thread_index, std::shared_ptr<Ent
     co_return;
   }
   failure_count_ = 0;
-  MultiplexedConnection& connection =
-      entry->connection.emplace(*std::move(transport), context_.window_budget);
+  MultiplexedConnection& connection = entry->connection.emplace(
+      *std::move(transport), context_.window_budget, nullptr, context_.choose_helper);
   connection.set_tick_handler(context_.handle_tick);
   TaskGroup watcher;
   watcher.spawn(close_when_flow_is_lost(thread_index, connection));

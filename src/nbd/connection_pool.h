@@ -19,6 +19,7 @@ struct ConnectionContext {
   std::string cluster_id;
   uint64_t gateway_id = 0;
   MultiplexedConnection::TickHandler handle_tick;
+  HelperChooser choose_helper;
   Semaphore window_budget{gibibyte};
 };
 

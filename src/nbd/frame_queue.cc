@@ -44,14 +44,13 @@ size_t FrameQueue::end_data_frame(FramePosition position) {
   return size;
 }
 
-std::optional<Task<Status>> FrameQueue::start_send(Socket& socket, BorrowingSender* sender) {
+std::optional<Task<Status>> FrameQueue::start_send(BorrowingSender& sender) {
   const std::byte* copied_bytes = to_bytes(copied_bytes_).data();
   for (const auto& [data, size] : pieces_) {
     spans_.emplace_back(data != nullptr ? data : std::exchange(copied_bytes, copied_bytes + size),
                         size);
   }
-  std::optional<Task<Status>> remainder =
-      sender != nullptr ? sender->start_send(spans_) : socket.send({gather_pieces(spans_)});
+  std::optional<Task<Status>> remainder = sender.start_send(spans_);
   clear();
   return remainder;
 }

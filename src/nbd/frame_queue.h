@@ -27,9 +27,8 @@ class FrameQueue {
   size_t end_data_frame(FramePosition position);
 
   size_t get_size() const { return size_; }
-  // Empties the queue, by the contract of BorrowingSender::start_send. sender is socket, or null if
-  // that cannot borrow.
-  std::optional<Task<Status>> start_send(Socket& socket, BorrowingSender* sender);
+  // Empties the queue, by the contract of BorrowingSender::start_send.
+  std::optional<Task<Status>> start_send(BorrowingSender& sender);
   void clear();
 
  private:

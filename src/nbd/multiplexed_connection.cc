@@ -18,8 +18,9 @@ constexpr uint64_t ticks_per_round_trip_sample = 1024;
 }  // namespace
 
 MultiplexedConnection::MultiplexedConnection(NbdConnection connection, Semaphore& window_budget,
-                                             ChannelHandler accept_channel)
-    : connection_(std::move(connection)),
+                                             ChannelHandler accept_channel,
+                                             HelperChooser choose_helper)
+    : transport_(std::move(connection), std::move(choose_helper)),
       window_budget_(window_budget),
       accept_channel_(std::move(accept_channel)) {
   tasks_.spawn(send_batches());
@@ -69,7 +70,7 @@ void MultiplexedConnection::announce_tick() {
 void MultiplexedConnection::handle_tick_frame(const FrameHeader& frame) {
   if (!handle_tick_) return;
   if (tick_frame_count_++ % ticks_per_round_trip_sample == 0)
-    round_trip_time_ = connection_.get_socket().get_round_trip_time();
+    round_trip_time_ = transport_.get_round_trip_time();
   const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
   handle_tick_({.period = frame.channel_id.value() * 1us,
                 .send_deadline = now + frame.value.value() * 1us - round_trip_time_});
@@ -99,8 +100,6 @@ void MultiplexedConnection::give_turns() {
 
 // Nothing runs between the turns and the start of the send, so a source's bytes can be borrowed.
 Task<> MultiplexedConnection::send_batches() {
-  Socket& socket = connection_.get_socket();
-  auto* const sender = dynamic_cast<BorrowingSender*>(&socket);
   const auto has_senders = [this] { return !new_senders_.empty() || !bulk_senders_.empty(); };
   for (Status status; status.ok();) {
     while (output_.get_size() == 0 && !has_senders()) co_await has_output_.wait();
@@ -109,14 +108,14 @@ Task<> MultiplexedConnection::send_batches() {
     unfinished_send_size_ = output_.get_size();
     if (unfinished_send_size_ == 0) continue;
     has_unanswered_output_ = true;
-    std::optional<Task<Status>> remainder = output_.start_send(socket, sender);
+    std::optional<Task<Status>> remainder = output_.start_send(transport_);
     if (remainder) status = co_await *remainder;
     unfinished_send_size_ = 0;
     has_sent_.notify_all();
     if (has_senders()) co_await Scheduler::get_current().wait_for_next_iteration();
   }
   // The reader then fails too, after the input that has arrived.
-  socket.shutdown();
+  transport_.shutdown();
   while (true) {
     output_.clear();
     has_sent_.notify_all();
@@ -127,32 +126,37 @@ Task<> MultiplexedConnection::send_batches() {
 Task<> MultiplexedConnection::run_connection() { close(co_await receive_frames()); }
 
 Task<Status> MultiplexedConnection::receive_frames() {
-  SocketReader& reader = connection_.get_reader();
   while (true) {
+    VARVE_CO_RETURN_IF_ERROR(consume_frames(transport_.get_input()));
     while (accept_channel_ && get_queued_size() > max_queue_size) co_await has_sent_.wait();
-    if (reader.get_buffered_bytes().size() < sizeof(FrameHeader)) {
-      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(FrameHeader)));
-      record_input();
-    }
-    first_pending_open_time_.reset();
-    const auto frame = connection_.take_value<FrameHeader>();
-    if (frame.type != FrameType::data) {
-      VARVE_CO_RETURN_IF_ERROR(handle_control_frame(frame));
+    VARVE_CO_RETURN_IF_ERROR(co_await transport_.receive_input());
+    record_input();
+  }
+}
+
+Status MultiplexedConnection::consume_frames(ByteSpan bytes) {
+  while (!bytes.empty()) {
+    if (missing_data_size_ > 0) {
+      const size_t size = std::min(missing_data_size_, bytes.size());
+      missing_data_size_ -= size;
+      if (Channel* channel = find_channel(input_frame_.channel_id))
+        VARVE_RETURN_IF_ERROR(channel->handle_data(bytes.first(size)));
+      bytes = bytes.subspan(size);
       continue;
     }
-    for (size_t remaining_size = frame.value; remaining_size > 0;) {
-      if (reader.get_buffered_bytes().empty()) {
-        VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(1));
-        record_input();
-      }
-      const size_t size = std::min(remaining_size, reader.get_buffered_bytes().size());
-      if (Channel* channel = find_channel(frame.channel_id)) {
-        VARVE_CO_RETURN_IF_ERROR(channel->handle_data(reader.get_buffered_bytes().first(size)));
-      }
-      reader.skip(size);
-      remaining_size -= size;
+    const size_t size = std::min(sizeof(input_frame_) - input_header_size_, bytes.size());
+    copy_bytes(bytes.first(size), reinterpret_cast<std::byte*>(&input_frame_) + input_header_size_);
+    bytes = bytes.subspan(size);
+    input_header_size_ = (input_header_size_ + size) % sizeof(input_frame_);
+    if (input_header_size_ > 0) break;
+    first_pending_open_time_.reset();
+    if (input_frame_.type == FrameType::data) {
+      missing_data_size_ = input_frame_.value;
+    } else {
+      VARVE_RETURN_IF_ERROR(handle_control_frame(input_frame_));
     }
   }
+  return {};
 }
 
 // On a slow link a client's ping waits long behind its data, so the server shows that input
@@ -194,7 +198,7 @@ void MultiplexedConnection::close(Status reason) {
   std::vector<std::pair<uint32_t, Channel*>> channels(channels_.begin(), channels_.end());
   std::ranges::sort(channels);  // The order of a hash table differs between processes.
   for (const auto& [id, channel] : channels) channel->close(channel_status);
-  connection_.get_socket().shutdown();
+  transport_.shutdown();
   is_closed_.notify_all();
 }
 

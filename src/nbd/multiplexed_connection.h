@@ -4,8 +4,8 @@
 
 #include <functional>
 
+#include "nbd/batch_transport.h"
 #include "nbd/channel.h"
-#include "nbd/nbd_connection.h"
 #include "runtime/task_group.h"
 
 namespace varve::nbd {
@@ -29,7 +29,7 @@ class MultiplexedConnection {
   // The server's side has accept_channel, and only the other side opens channels. Receive windows
   // grow with bytes of window_budget, which outlives the channels.
   MultiplexedConnection(NbdConnection connection, Semaphore& window_budget,
-                        ChannelHandler accept_channel = {});
+                        ChannelHandler accept_channel = {}, HelperChooser choose_helper = {});
   ~MultiplexedConnection();
 
   // The server announces its next tick with each batch of replies.
@@ -63,11 +63,15 @@ class MultiplexedConnection {
   Task<> send_batches();
   Task<> run_connection();
   Task<Status> receive_frames();
+  Status consume_frames(ByteSpan bytes);
   void record_input();
   Status handle_control_frame(const FrameHeader& frame);
   Channel* find_channel(uint32_t channel_id) const;
 
-  NbdConnection connection_;
+  BatchTransport transport_;
+  FrameHeader input_frame_;
+  size_t input_header_size_ = 0;  // So much of input_frame_ has arrived, unless its data is next.
+  size_t missing_data_size_ = 0;  // Of input_frame_.
   Semaphore& window_budget_;
   ChannelHandler accept_channel_;
   TickHandler handle_tick_;

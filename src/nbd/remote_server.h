@@ -84,12 +84,14 @@ class RemoteServers {
  public:
   RemoteServers(Runtime& runtime, const rpc::TlsContext* tls, std::string cluster_id,
                 const OwnerWatchOptions& options, uint64_t gateway_id = 0,
-                MultiplexedConnection::TickHandler handle_tick = {})
+                MultiplexedConnection::TickHandler handle_tick = {},
+                HelperChooser choose_helper = {})
       : context_{.runtime = runtime,
                  .tls = tls,
                  .cluster_id = std::move(cluster_id),
                  .gateway_id = gateway_id,
-                 .handle_tick = std::move(handle_tick)},
+                 .handle_tick = std::move(handle_tick),
+                 .choose_helper = std::move(choose_helper)},
         options_(options),
         health_(runtime) {}
 

@@ -10,6 +10,7 @@
 #include "cli/commands/gateway_address.h"
 #include "cli/output.h"
 #include "gateway/gateway.h"
+#include "gateway/helper_threads.h"
 #include "gateway/keeper.h"
 #include "gateway/keeper_name.h"
 #include "node/allocator.h"
@@ -28,6 +29,7 @@ struct GatewayArguments {
   std::string metrics_address;
   std::string state_directory;
   std::optional<uint32_t> preferred_node_id;
+  uint32_t max_thread_count = 4;
   bool allows_remote_clients = false;
 };
 
@@ -113,6 +115,8 @@ Task<Status> run_gateway(Session& session, const GatewayArguments& arguments) {
   umask(0007);  // The owner and group of a Unix socket may connect.
   VARVE_CO_ASSIGN_OR_RETURN(gateway::GatewayOptions options,
                             make_gateway_options(session, arguments));
+  gateway::HelperThreads helpers(session.runtime, arguments.max_thread_count - 1);
+  options.choose_helper = std::bind_front(&gateway::HelperThreads::choose_helper, &helpers);
   gateway::Gateway gateway(session.runtime, std::move(options));
   Result<std::string> listen_result = gateway.listen(address);
   for (Duration delay = 1ms; absl::IsUnavailable(listen_result.status()) && delay < listen_timeout;
@@ -211,6 +215,9 @@ void add_gateway_command(CommandLine& command_line) {
   app.add_option("--state-dir", arguments.state_directory,
                  "Where to remember nodes and clients (default: beside the configuration)")
       ->type_name("DIR");
+  add_bounded_option(
+      app, "--threads", arguments.max_thread_count, 1, 64,
+      "At most this many; all but the first start only under large transfers (default: 4)");
   app.add_flag("--plaintext", arguments.allows_remote_clients,
                "Allow an address beyond loopback, on a trusted network");
 }
