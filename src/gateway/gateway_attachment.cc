@@ -81,7 +81,11 @@ void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   connection_tasks_.cancel_all();
   route_.server = &router_.get_server(opened.address);
   if (record_address_) record_address_(opened.address);
-  route_.last_progress_time = runtime_.get_monotonic_time();
+  // The pending requests are watched as new ones are.
+  const MonotonicTime now = route_.last_progress_time = runtime_.get_monotonic_time();
+  const bool has_pending_requests = route_.has_pending_requests;
+  router_.set_pending(route_, false, now);
+  router_.set_pending(route_, has_pending_requests, now);
   successor_index_ = 0;
   first_failed_check_time_.reset();
   does_check_restart_requests_ = info_.is_read_only || opened.may_be_relayed;
@@ -130,7 +134,7 @@ nbd::ExportChoice GatewayAttachment::make_resumption_choice(const exports::Expor
 bool GatewayAttachment::has_outlasted_outage() {
   const GatewayOptions& options = router_.get_options();
   const MonotonicTime now = runtime_.get_monotonic_time();
-  if (route_.server->get_unresponsive_duration() >= options.relay_delay) {
+  if (router_.has_outage(*route_.server)) {
     last_outage_time_ = now;
     return false;
   }

@@ -12,6 +12,9 @@ namespace {
 constexpr int max_redirect_count = 4;
 // After this many failed attempts in a row, each further one is delayed.
 constexpr size_t undelayed_attempt_count = 2;
+// One of this many nodes works. If each of them is slow, the others are too, and asking those would
+// only add connections. The search therefore starts over, and widens by one node per round.
+constexpr size_t initial_search_width = 3;
 constexpr size_t max_total_timeout_doubling_count = 2;
 // After a restart nothing suggests that the former server has failed, and all gateways may be
 // connecting to it.
@@ -20,6 +23,9 @@ constexpr Duration server_list_retry_delay = 1s;
 constexpr Duration idle_ping_interval = 1s;
 constexpr Duration former_server_poll_interval = 1s;
 constexpr Duration detachment_retry_interval = 1s;
+// For this long after a successor has found an owner healthy, only so many disks check it at once.
+constexpr Duration owner_confirmation_duration = 5s;
+constexpr size_t max_confirmed_check_count = 2;
 constexpr size_t home_candidate_count = 8;
 
 // A refusal is the cluster's response; any other error is one node's.
@@ -77,8 +83,14 @@ GatewayRouter::AttemptTimeouts GatewayRouter::get_timeouts(size_t failed_attempt
 }
 
 bool GatewayRouter::is_responsive(const std::string& address) {
-  return get_server(address).get_unresponsive_duration() <
-         options_.owner_watch.response_timeout / 2;
+  const nbd::RemoteServer& server = get_server(address);
+  return server.get_unresponsive_duration() <
+         std::max(options_.owner_watch.response_timeout / 2, 2 * server.get_response_time());
+}
+
+bool GatewayRouter::has_outage(const nbd::RemoteServer& server) const {
+  const Duration duration = server.get_unresponsive_duration();
+  return duration >= options_.relay_delay && duration >= 4 * server.get_response_time();
 }
 
 // The cluster does not list a draining node.
@@ -198,7 +210,7 @@ Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
       co_return std::move(*opened);
     }
     const std::string& owner_address = std::get<nbd::Redirect>(result).owner_address;
-    if (get_server(owner_address).get_unresponsive_duration() >= options_.relay_delay) {
+    if (has_outage(get_server(owner_address))) {
       get_server(owner_address).request_ping();
       choice.extension->flags |= nbd::nbd_attach_flag_relay;
     } else if (owner_address == known_owner_address) {
@@ -254,14 +266,15 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::hedge_at_former_server(
   co_return *std::move(result);
 }
 
-// Returns only if address itself serves the export.
+// Returns only if address itself serves the export. The search goes on meanwhile, so an attempt has
+// the longest timeout at once.
 Task<Result<nbd::OpenedExport>> GatewayRouter::poll_former_server(nbd::ExportChoice choice,
                                                                   std::string address) {
   for (size_t attempt_count = 0;; ++attempt_count) {
     co_await sleep_for(former_server_poll_interval);
     if (attempt_count > 0) co_await retries_.wait_before_retry(attempt_count);
     Result<nbd::OpenResult> result =
-        co_await open_on_server(address, choice, get_timeouts(attempt_count));
+        co_await open_on_server(address, choice, get_timeouts(attempt_count, SIZE_MAX));
     if (!result.ok()) continue;
     if (auto* opened = std::get_if<nbd::OpenedExport>(&*result)) co_return std::move(*opened);
   }
@@ -274,18 +287,20 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportCho
   const bool has_failed = reason == OpenReason::lost_connection;
   is_server_list_suspect_ |= has_failed;
   const MonotonicTime start_time = runtime_.get_monotonic_time();
-  for (size_t attempt_count = 0, timed_out_count = 0;;) {
+  for (size_t attempt_count = 0, timed_out_count = 0, width = initial_search_width;; ++width) {
     std::vector<std::string> candidates = list_successors(address);
     if (!has_failed && can_take_disks(address))
       std::ranges::rotate(candidates, candidates.end() - 1);
     Status last_error;
+    size_t slow_count = 0;
     for (const std::string& candidate : candidates) {
+      if (slow_count == width) break;
+      const MonotonicTime attempt_time = runtime_.get_monotonic_time();
       // An owner that responds to pings must not be fenced sooner because this search is slow.
       if (has_failed) {
         get_server(address).request_ping();
         choice.extension->owner_unresponsive_duration_ms =
-            std::min(runtime_.get_monotonic_time() - start_time,
-                     get_server(address).get_unresponsive_duration()) /
+            std::min(attempt_time - start_time, get_server(address).get_unresponsive_duration()) /
             1ms;
       }
       AttemptTimeouts timeouts = get_timeouts(attempt_count, timed_out_count);
@@ -301,6 +316,7 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportCho
           (reason == OpenReason::new_client && absl::IsUnauthenticated(last_error))) {
         co_return last_error;
       }
+      if (runtime_.get_monotonic_time() - attempt_time >= timeouts.response) ++slow_count;
       if (absl::IsDeadlineExceeded(last_error)) ++timed_out_count;
       if (++attempt_count > undelayed_attempt_count)
         co_await retries_.wait_before_retry(attempt_count);
@@ -313,11 +329,21 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportCho
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(nbd::ExportChoice choice,
                                                                           std::string owner_address,
                                                                           size_t successor_index) {
+  OwnerChecks& checks = owner_checks_[owner_address];
+  if (checks.pending_count >= max_confirmed_check_count &&
+      runtime_.get_monotonic_time() < checks.confirmation_time + owner_confirmation_duration)
+    co_return std::nullopt;
+  ++checks.pending_count;
+  const absl::Cleanup end_check = [&checks] { --checks.pending_count; };
   const std::vector<std::string> addresses = list_successors(owner_address);
   if (addresses.size() == 1) co_return std::nullopt;
-  const std::string& address = addresses[successor_index % (addresses.size() - 1)];
+  size_t index = successor_index;
+  for (size_t width = initial_search_width; index >= width; ++width) index -= width;
+  const std::string& address = addresses[index % (addresses.size() - 1)];
   auto result = co_await follow_redirects(address, std::move(choice), get_timeouts(successor_index),
                                           owner_address);
+  if (result.ok())
+    checks.confirmation_time = *result ? MonotonicTime::min() : runtime_.get_monotonic_time();
   if (result.ok() || is_refusal(result.status())) co_return result;
   co_return absl::UnavailableError(result.status().message());
 }
@@ -374,7 +400,11 @@ void GatewayRouter::set_pending(AttachmentRoute& route, bool has_pending_request
     if (has_pending_requests) {
       route.last_progress_time = now;
       ++pending_route_count_;
-      needs_watch |= !next_scan_time_;
+      const MonotonicTime scan_time = now + options_.owner_watch.ping_interval;
+      if (scan_time < next_scan_time_.value_or(MonotonicTime::max())) {
+        next_scan_time_ = scan_time;
+        needs_watch = true;
+      }
     } else if (--pending_route_count_ == 0) {
       needs_watch |=
           now - std::exchange(last_idle_time_, now) >= options_.owner_watch.ping_interval / 2;
@@ -388,45 +418,43 @@ bool GatewayRouter::is_scan_due(MonotonicTime now) const {
 }
 
 Task<> GatewayRouter::watch_routes() {
-  bool has_unresponsive_server = false;
   for (MonotonicTime ping_time = runtime_.get_monotonic_time();;) {
     co_await needs_watch_.wait_until(std::min(ping_time, next_scan_time_.value_or(ping_time)));
     const MonotonicTime now = runtime_.get_monotonic_time();
-    if (now >= ping_time || is_scan_due(now)) {
-      if (now >= ping_time) {
-        ping_time = nbd::get_aligned_time(now, idle_ping_interval);
-        ping_servers_and_update_metrics();
-      }
-      has_unresponsive_server = scan_routes(now);
-      next_scan_time_.reset();
+    const bool is_ping_due = now >= ping_time;
+    if (is_ping_due) {
+      ping_time = nbd::get_aligned_time(now, idle_ping_interval);
+      ping_servers_and_update_metrics();
     }
-    if (pending_route_count_ == 0 && !has_unresponsive_server) {
-      next_scan_time_.reset();
-    } else if (!next_scan_time_) {
-      next_scan_time_ = now + options_.owner_watch.ping_interval;
-    }
+    if (is_ping_due || is_scan_due(now)) next_scan_time_ = scan_routes(now);
+    if (pending_route_count_ == 0 && !has_unresponsive_server_) next_scan_time_.reset();
   }
 }
 
-bool GatewayRouter::scan_routes(MonotonicTime now) {
+std::optional<MonotonicTime> GatewayRouter::scan_routes(MonotonicTime now) {
   const Duration interval = options_.owner_watch.ping_interval;
-  bool has_unresponsive_server = false;
+  std::optional<MonotonicTime> next_time;
+  has_unresponsive_server_ = false;
   std::set<std::string> stalled_addresses;
   for (AttachmentRoute& route : routes_) {
-    const Duration unresponsive_duration =
-        route.server != nullptr ? route.server->get_unresponsive_duration() : Duration::zero();
-    has_unresponsive_server |= unresponsive_duration > Duration::zero();
-    if ((route.has_pending_requests && now - route.last_progress_time >= interval) ||
-        unresponsive_duration >= options_.relay_delay) {
+    if (route.server == nullptr) continue;
+    const Duration unresponsive_duration = route.server->get_unresponsive_duration();
+    has_unresponsive_server_ |= unresponsive_duration > Duration::zero();
+    if (!route.has_pending_requests && unresponsive_duration == Duration::zero()) continue;
+    const Duration wait =
+        route.has_pending_requests ? now - route.last_progress_time : unresponsive_duration;
+    next_time =
+        std::min(route.server->get_next_poll_time(wait), next_time.value_or(MonotonicTime::max()));
+    if ((route.has_pending_requests && wait >= interval) || has_outage(*route.server)) {
       route.needs_check.notify_all();
-      if (route.server != nullptr && !route.server->has_recent_reply(interval))
+      if (!route.server->has_recent_reply(interval))
         stalled_addresses.insert(route.server->get_address());
     }
   }
   // The first successor may have failed with the owner, and is then skipped without a delay.
   for (const std::string& address : stalled_addresses)
     get_server(list_successors(address).front()).request_ping();
-  return has_unresponsive_server;
+  return next_time;
 }
 
 // An idle attachment must follow a takeover too, or the new owner would not know of its client. The

@@ -46,6 +46,8 @@ class GatewayRouter {
   Task<Result<exports::ExportInfo>> describe_export(std::string export_name);
   Task<Result<std::vector<std::string>>> list_exports();
 
+  // True if server has been unresponsive for relay_delay, and for longer than the load explains.
+  bool has_outage(const nbd::RemoteServer& server) const;
   // The route is watched until it is destroyed.
   void add_route(AttachmentRoute& route) { routes_.push_back(route); }
   // Sets route.has_pending_requests. It must be false when the route is destroyed.
@@ -74,6 +76,12 @@ class GatewayRouter {
   struct AttemptTimeouts {
     Duration response{};
     Duration total{};
+  };
+
+  // The checks of one owner by the disks of this gateway.
+  struct OwnerChecks {
+    size_t pending_count = 0;
+    MonotonicTime confirmation_time = MonotonicTime::min();  // A successor last named the owner.
   };
 
   AttemptTimeouts get_timeouts(size_t failed_attempt_count, size_t timed_out_count = 0) const;
@@ -105,8 +113,8 @@ class GatewayRouter {
                                                                   std::string known_owner_address);
   Task<> watch_routes();
   bool is_scan_due(MonotonicTime now) const;
-  // Returns true if the server of a route is unresponsive.
-  bool scan_routes(MonotonicTime now);
+  // Returns when the next scan is due, or nothing if no route needs one.
+  std::optional<MonotonicTime> scan_routes(MonotonicTime now);
   void ping_servers_and_update_metrics();
   Task<> refresh_server_list();
 
@@ -119,10 +127,12 @@ class GatewayRouter {
   std::vector<std::string> discovered_addresses_;
   IntrusiveList<AttachmentRoute> routes_;
   size_t pending_route_count_ = 0;
-  MonotonicTime last_idle_time_;  // When pending_route_count_ last fell to zero.
+  bool has_unresponsive_server_ = false;  // At the last scan.
+  MonotonicTime last_idle_time_;          // When pending_route_count_ last fell to zero.
   // Empty while no route needs to be watched closely.
   std::optional<MonotonicTime> next_scan_time_;
   Condition needs_watch_;
+  std::map<std::string, OwnerChecks> owner_checks_;  // By the address of the owner.
   std::set<Resumption> pending_resumptions_;
   bool is_server_list_suspect_ = false;
   RetryPacer retries_{runtime_};

@@ -12,12 +12,12 @@ constexpr Duration connect_timeout = 2500ms;
 constexpr Duration handshake_timeout = 20s;
 constexpr Duration min_retry_delay = 10ms;
 constexpr int max_retry_doubling_count = 5;
-// A silence may last this many times as long as a handshake of the last load_memory_duration did.
+// A silence may last this many times as long as the last response took.
 constexpr int silence_factor = 4;
-constexpr Duration load_memory_duration = 1min;
 // An idle connection is probed only if nothing else has pinged it, as a gateway does every second.
 constexpr Duration max_idle_silence = 1250ms;
-constexpr Duration idle_timeout = 10s;
+// A search of a gateway may come back within this time. The server waits for a minute.
+constexpr Duration idle_timeout = 40s;
 constexpr int max_thread_redirect_count = 4;
 constexpr Duration probe_interval = 500ms;
 // Covers two retransmissions at TCP's minimum timeout.
@@ -49,10 +49,20 @@ bool ConnectionPool::needs_replacement(const Entry& entry) const {
              std::max(connect_timeout, get_tolerated_silence());
 }
 
+void ConnectionPool::record_response_time(MonotonicTime start_time) {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  response_time_.record_response(start_time, now);
+  context_.response_time.record_response(start_time, now);
+}
+
+Duration ConnectionPool::get_response_time() const {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  return response_time_.get_estimate(now).value_or(
+      context_.response_time.get_estimate(now).value_or(Duration::zero()));
+}
+
 Duration ConnectionPool::get_tolerated_silence() const {
-  if (context_.runtime.get_monotonic_time() > last_handshake_end_time_ + load_memory_duration)
-    return {};
-  return std::min(silence_factor * last_handshake_duration_, handshake_timeout);
+  return std::min(silence_factor * get_response_time(), handshake_timeout);
 }
 
 Duration ConnectionPool::draw_retry_delay() {
@@ -107,10 +117,7 @@ Task<Result<NbdConnection>> ConnectionPool::connect_multiplexed(uint32_t thread_
   const MonotonicTime start_time = runtime.get_monotonic_time();
   Result<NbdConnection> connection =
       co_await run_with_timeout(handshake_timeout, run_handshake(std::move(socket), thread_index));
-  if (connection.ok()) {
-    last_handshake_end_time_ = runtime.get_monotonic_time();
-    last_handshake_duration_ = last_handshake_end_time_ - start_time;
-  }
+  if (connection.ok()) record_response_time(start_time);
   co_return connection;
 }
 
@@ -143,7 +150,7 @@ Task<> ConnectionPool::close_when_flow_is_lost(uint32_t thread_index,
         while (is_silent() && context_.runtime.get_monotonic_time() < deadline)
           co_await sleep_for(probe_interval / 5);
       }
-      co_await sleep_for(retransmission_timeout);
+      co_await sleep_for(std::max(retransmission_timeout, get_tolerated_silence()));
       if (!is_silent()) break;
       spdlog::warn(
           "closing a silent connection to address={} thread_index={}, which responds "

@@ -12,6 +12,25 @@ inline MonotonicTime get_aligned_time(MonotonicTime time, Duration interval) {
   return time - time.time_since_epoch() % interval + interval;
 }
 
+// How long recent handshakes and pings have taken, which shows the load of both sides.
+class ResponseTime {
+ public:
+  // A faster response only halves the estimate, since an overloaded server gives some too.
+  void record_response(MonotonicTime start_time, MonotonicTime now) {
+    estimate_ = std::max(now - start_time, get_estimate(now).value_or(Duration::zero()) / 2);
+    expiry_time_ = now + max_age;
+  }
+  std::optional<Duration> get_estimate(MonotonicTime now) const {
+    return now < expiry_time_ ? std::optional(estimate_) : std::nullopt;
+  }
+
+ private:
+  static constexpr Duration max_age = 1min;
+
+  Duration estimate_{};
+  MonotonicTime expiry_time_ = MonotonicTime::min();
+};
+
 // What the ConnectionPools of one event loop share.
 struct ConnectionContext {
   Runtime& runtime;
@@ -20,13 +39,14 @@ struct ConnectionContext {
   uint64_t gateway_id = 0;
   MultiplexedConnection::TickHandler handle_tick;
   HelperChooser choose_helper;
+  ResponseTime response_time;  // Of any server.
   Semaphore window_budget{gibibyte};
 };
 
 // The multiplexed connections to one server, one per server thread in use. They open on demand, and
 // close when they have no channels or their flow is lost. A TLS handshake is the dearest request
 // that a client can make, so an overloaded server is asked for few: one that has begun may finish,
-// a failure delays the next, and the slower the last one was, the longer its connection may be
+// a failure delays the next, and the slower the server responds, the longer its connection may be
 // silent before it is replaced. Thread: that of the context.
 class ConnectionPool {
  public:
@@ -43,6 +63,13 @@ class ConnectionPool {
   void retire_connections();
   // Of the connections that are not retired.
   MonotonicTime get_last_input_time() const;
+  // That of the other servers if this one has not responded lately. Otherwise every server that has
+  // not been asked would seem the best choice during an overload.
+  Duration get_response_time() const;
+
+ protected:
+  // Of a handshake or a ping that began at start_time, and has just succeeded.
+  void record_response_time(MonotonicTime start_time);
 
  private:
   struct Entry {
@@ -66,8 +93,7 @@ class ConnectionPool {
   std::map<uint32_t, std::shared_ptr<Entry>> entries_;  // By thread index.
   uint32_t last_thread_index_ = 0;
   int failure_count_ = 0;  // Of consecutive attempts to connect.
-  Duration last_handshake_duration_{};
-  MonotonicTime last_handshake_end_time_;
+  ResponseTime response_time_;
   TaskGroup tasks_;
 };
 

@@ -1,9 +1,14 @@
 #include "nbd/remote_server.h"
 
+#include <bit>
+
 namespace varve::nbd {
 namespace {
 
 constexpr int busy_owner_timeout_factor = 4;
+// A poll adds at most this share to a wait.
+constexpr int poll_divisor = 8;
+constexpr int max_poll_interval_factor = 16;
 
 }  // namespace
 
@@ -11,10 +16,21 @@ bool RemoteServer::has_recent_ping() const {
   return last_ping_time_ > runtime_.get_monotonic_time() - 2 * options_.ping_timeout;
 }
 
+MonotonicTime RemoteServer::get_next_poll_time(Duration elapsed_time) const {
+  const MonotonicTime now = runtime_.get_monotonic_time();
+  const Duration max_interval = std::max(elapsed_time / poll_divisor, get_response_time());
+  const auto factor = std::bit_floor(
+      std::clamp<uint64_t>(max_interval / options_.ping_interval, 1, max_poll_interval_factor));
+  // The first interval is whole, since a ping that outlasts it counts as a failure.
+  if (elapsed_time < options_.ping_interval) return now + options_.ping_interval * factor;
+  return get_aligned_time(now, options_.ping_interval * factor);
+}
+
 void RemoteServer::request_ping() {
   const MonotonicTime now = runtime_.get_monotonic_time();
   if (!pending_ping_.empty() ||
-      std::max(last_ping_time_, last_reply_time_) > now - options_.ping_interval)
+      std::max(last_ping_time_, last_reply_time_) >
+          now - std::clamp(get_response_time(), options_.ping_interval, options_.ping_timeout / 2))
     return;
   if (!has_recent_ping()) first_ping_time_ = now;
   last_ping_time_ = now;
@@ -46,13 +62,17 @@ Task<> RemoteServer::run_ping() {
   group.spawn(
       store_result(run_with_timeout(options_.ping_timeout, exchange_ping()), status, is_done));
   while (!status) {
-    if (co_await is_done.wait_for(options_.ping_interval)) continue;
+    const Duration elapsed_time = runtime_.get_monotonic_time() - last_ping_time_;
+    if (co_await is_done.wait_until(get_next_poll_time(elapsed_time))) continue;
     // On a slow link the ping waits behind data.
     const MonotonicTime input_time = get_last_input_time();
     input_time > std::max(last_ping_time_, last_reply_time_) ? record_reply(input_time)
                                                              : record_failure();
   }
-  if (status->ok()) co_return record_response(last_ping_time_);
+  if (status->ok()) {
+    record_response_time(last_ping_time_);
+    co_return record_response(last_ping_time_);
+  }
   if (!absl::IsDeadlineExceeded(*status) || !has_recent_reply(options_.response_timeout))
     record_failure();
   ping_handshake_.reset();
@@ -73,7 +93,9 @@ std::optional<Duration> OwnerCheckSchedule::poll_owner(RemoteServer& owner, Dura
   if (stall >= options.ping_interval) owner.request_ping();
   // The first ping left at least one interval after the last response.
   const Duration unresponsive_duration = owner.get_unresponsive_duration() + options.ping_interval;
-  const bool is_unresponsive = unresponsive_duration >= options.response_timeout;
+  const bool is_unresponsive =
+      unresponsive_duration >=
+      std::clamp(2 * owner.get_response_time(), options.response_timeout, options.ping_timeout);
   // An owner that serves other disks is probably overloaded, and a check would add to that.
   const int timeout_factor =
       owner.has_recent_reply(options.stall_timeout) ? busy_owner_timeout_factor : 1;

@@ -32,8 +32,12 @@ class RemoteServer : public ConnectionPool {
   // For how long pings have had no response.
   Duration get_unresponsive_duration() const;
 
+  // When to look again at something that has waited for this server for elapsed_time. That is less
+  // often the longer it has, or the polls of thousands of disks would themselves be an overload.
+  MonotonicTime get_next_poll_time(Duration elapsed_time) const;
+
   // Awaits task, a Task of a Result that talks to the server. Returns kUnavailable instead once the
-  // server has been unresponsive for timeout.
+  // server has been unresponsive for timeout, and for longer than its last response explains.
   template <typename T>
   Task<T> run_while_responsive(Duration timeout, Task<T> task) {
     const MonotonicTime start_time = runtime_.get_monotonic_time();
@@ -42,10 +46,13 @@ class RemoteServer : public ConnectionPool {
     TaskGroup group;
     group.spawn(store_result(std::move(task), result, is_done));
     while (!result) {
-      if (co_await is_done.wait_for(options_.ping_interval)) continue;
+      if (co_await is_done.wait_until(
+              get_next_poll_time(runtime_.get_monotonic_time() - start_time)))
+        continue;
       request_ping();
       const Duration elapsed_time = runtime_.get_monotonic_time() - start_time;
-      if (!result && elapsed_time >= timeout && get_unresponsive_duration() >= timeout / 2) {
+      const Duration limit = std::max(timeout, response_time_factor * get_response_time());
+      if (!result && elapsed_time >= limit && get_unresponsive_duration() >= limit / 2) {
         co_return make_error(StatusCode::kUnavailable, "address={} does not respond",
                              get_address());
       }
@@ -59,6 +66,8 @@ class RemoteServer : public ConnectionPool {
   const OwnerWatchOptions& get_options() const { return options_; }
 
  private:
+  static constexpr int response_time_factor = 4;
+
   bool has_recent_ping() const;
   void record_response(MonotonicTime send_time);
   void record_failure();

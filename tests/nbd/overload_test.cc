@@ -41,7 +41,7 @@ TEST_F(OverloadTest, SlowHandshakesFinish) {
     cluster_.get_network().set_send_delay(cluster_.get_host(index), {1500ms, 1500ms});
   reset_connections_and_write();
   EXPECT_TRUE(wait_for_all_writes(30s));
-  EXPECT_LT(cluster_.get_exports().attach_call_count, 8 * disk_count);
+  EXPECT_LT(cluster_.get_exports().attach_call_count, 5 * disk_count);
 }
 
 TEST_F(OverloadTest, ResumptionsThatOutlastTheAttemptTimeoutFinish) {
