@@ -2,6 +2,8 @@
 
 #include <poll.h>
 
+#include "gateway/local_tcp_peer.h"
+#include "nbd/client_probe.h"
 #include "runtime/socket_error.h"
 #include "runtime/tcp_state.h"
 #include "runtime/uring_socket.h"
@@ -56,7 +58,11 @@ Task<Status> KeptLink::send_output() {
   co_return make_transfer_error(*descriptor_, errno);
 }
 
-bool KeptLink::is_client_end_open() const { return !has_event(POLLRDHUP); }
+// The end of a TCP stream can wait behind unsent data, so only the peer's own socket shows it.
+bool KeptLink::is_client_end_open() const {
+  return (!nbd::does_probe_need_output(get_socket()) || is_local_tcp_peer_open(*descriptor_)) &&
+         !has_event(POLLRDHUP);
+}
 
 bool KeptLink::has_event(short events) const {
   pollfd entry{.fd = socket_number_, .events = events};

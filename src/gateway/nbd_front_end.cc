@@ -329,7 +329,9 @@ Task<Status> NbdFrontEnd::discard_replies() {
 }
 
 Task<Status> NbdFrontEnd::probe_client() {
-  return nbd::probe_client(*this, link_.get_socket(), info_);
+  if (get_sent_ahead_size() == nbd::max_sent_ahead_size && link_.is_client_end_open())
+    co_return Status();
+  co_return co_await nbd::probe_client(*this, link_.get_socket(), info_);
 }
 
 Task<Status> NbdFrontEnd::probe_client_for_tracker() {
@@ -338,7 +340,9 @@ Task<Status> NbdFrontEnd::probe_client_for_tracker() {
 }
 
 size_t NbdFrontEnd::get_remaining_probe_count() const {
-  if (!nbd::does_probe_need_output(link_.get_socket())) return SIZE_MAX;
+  if (!nbd::does_probe_need_output(link_.get_socket()) ||
+      (get_sent_ahead_size() > 0 && link_.is_client_end_open()))
+    return SIZE_MAX;
   return nbd::max_sent_ahead_size - get_sent_ahead_size();
 }
 
