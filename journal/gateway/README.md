@@ -88,6 +88,7 @@ Generated by `scripts/index-journal`.
 | [A handshake that resumed a retained attachment escaped its fence](bugs/resumed-handshake-escapes-fence.md) | 2027-01-10 | fixed |
 | [A cleanly closed disk needed `--force` after a reader had resumed its attachment](bugs/resumption-erases-detachment.md) | 2027-01-09 | fixed |
 | [Without etcd, a gateway asked every other node before the owner](bugs/resumption-searched-without-etcd.md) | 2027-01-09 | fixed |
+| [Retries amplified an overload](bugs/retries-amplify-an-overload.md) | 2027-01-10 | fixed |
 | [A reader that reconnected got another image of the same name](bugs/returning-reader-gets-another-image.md) | 2027-01-09 | fixed |
 | [A second node wrote to a new disk of the same name](bugs/second-node-reaches-recreated-disk.md) | 2027-01-09 | fixed |
 | [A process's second writer had writes acknowledged and never applied](bugs/second-writer-takes-lower-numbers.md) | 2027-01-09 | fixed |

@@ -19,6 +19,8 @@ No probe is skipped, and the owner is unchanged.
 | Resume only once the earlier writes are complete | The owner ignores the old connection, so reads would wait for those writes. |
 | Reply to the refused write out of order | The session and the gateway complete writes by one durable sequence, and would both have to change. |
 
+**Since [the gateway has its own front end](../decisions/request-path.md),** a refusal goes to the client at once, out of order, and later writes no longer wait for earlier ones.
+
 **Not covered.** The one resumption takes a probe, so it counts among the [five takeovers of one write](takeovers-use-up-client-probes.md).
 
 **Tests.** `TcpClientGetsEveryRefusal`. `ReadDoesNotWaitForTheTrim` guards against the first rejected option. `RefusalBesideAStalledTrimKeepsTheClient`, formerly `HeldRefusalDoesNotResetTheProbeCount` fails with the former reset, which closes the client.

@@ -10,14 +10,18 @@ Date: 2027-01-09. Commit: fe36f77. Status: open.
 
 **Fix.** After three probes of a TCP client without a reply, the gateway waits a minute before it has a stalled but responsive owner checked, and after four it no longer does. An owner that fails is still replaced at once. The probes are unchanged, and the gateway logs the reason of a close.
 
-**Open.** Five takeovers of one write still close the client if the owners fail, if other clients cause them, or if the gateway restarts in between and so loses its count. A Unix socket has no such limit.
+**Second fix.** Once the four bytes are used, the gateway asks the kernel through `sock_diag` whether the client's own socket is still established. That is an exact proof without output, and covers every client on a loopback address,
+the only TCP address that a gateway accepts by default. The count of probes is now the number of bytes sent ahead, which survives a restart.
+
+**Open.** Five takeovers of one write still close a client of another host or network namespace, if the owners fail or other clients cause them. A Unix socket has no such limit.
 
 | rejected | why |
 |---|---|
 | Skip the probe that has no byte | It confirms a closed client. |
 | Send more of the header ahead | Only two or three more bytes are the same in every reply. |
+| A TCP keepalive as the probe | A closed socket acknowledges it too. Only new data gets a reset. |
 | Skip the probe if no attachment has opened since the last | Opening an attachment would have to write to etcd, and older owners would not. Not built. |
 
-**Tests.** `GatewayKeepsItsTcpClientUntilTheLogHasSpace`, and `TcpClientOutlastsFiveFailedOwnersOfOneWrite`, which is expected to fail.
+**Tests.** `LocalTcpClientOutlastsAnyNumberOfProbes`, `ProbeWithoutOutputSeesACloseBehindUnsentData`, `GatewayKeepsItsTcpClientUntilTheLogHasSpace`, and `TcpClientOutlastsFiveFailedOwnersOfOneWrite`, which is expected to fail.
 
 **Cost.** If the fourth owner of one write stalls while another node could serve it, the write waits a minute longer. If the fifth does, it waits until that owner recovers or fails.
