@@ -23,6 +23,25 @@ So the copy must be exact. [The architecture](../../../docs/architecture.md#the-
 
 A forced recovery without enough nodes was planned, with fenced attachments and suspended grants, expiry and collection. It is not built: the command refuses, and names the missing nodes.
 
+## Cost
+
+`bench/production --erasure-coding --scenarios writes --rates 10000` ran alternately without and with the journal, on four cores of a saturated machine. The table has CPU time in ms per second, from `/proc` over 20 s, summed over five nodes and five members.
+All threads of nodes, etcd and gateways took about 1,650.
+
+| | without | with |
+|---|---|---|
+| the nodes' control loops, which hold and await the journal | 30.5, 35.6, 28.9 | 36.5, 40.7, 45.1 |
+| the nodes' `http` threads | 21.8, 22.5, 21.5 | 24.0, 28.5, 25.9 |
+| etcd | 161, 188, 170 | 167, 194, 191 |
+| median latency of a write, in ms | 7.2, 8.1, 7.5 | 6.5, 6.8, 8.5 |
+| its 99th percentile | 53, 70, 42 | 43, 89, 116 |
+| idle nodes, of two clusters side by side | 60.9, 57.4, 61.5 | 58.1, 59.4, 59.3 |
+| idle etcd | 58.2, 57.2, 59.6 | 58.6, 54.0, 56.2 |
+
+So the journal added 0.9%, 1.0% and 2.5%, and nothing measurable to an idle cluster. Its cost follows the commits, not the writes. No write waits for it, but its syncs share the log's device,
+and the 99th percentile was higher in two of three runs. The machine's load moved that figure as much between runs of one binary, so it needs a quiet machine.
+An earlier comparison of the benchmark's totals at 5,000 writes per second showed only that noise.
+
 ## What failed
 
 - **The restart destroyed the log's evidence.** With etcd and two of five nodes gone, the first whole-cluster test stalled in its third seed. A disk's owner was among the two, and the other three had restarted for the recovery.
