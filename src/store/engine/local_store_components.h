@@ -82,7 +82,7 @@ struct LocalStore::Components {
   PutMarks put_marks{files, table, space};
   UnusedKeys& unused_keys = put_marks.get_unused_keys();
   SavedMarks saved_marks{files, index_reader, space};
-  Sweeper sweeper{table, index_reader, put_marks, saved_marks};
+  Sweeper sweeper{options, table, index_reader, put_marks, saved_marks};
   Semaphore sweep_mutex{1};
   Compactor compactor{options, files,  table, pack_list, index_writer,
                       reader,  writer, space, device};

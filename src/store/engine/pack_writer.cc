@@ -106,7 +106,7 @@ PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object, bool is_rel
     commit.extent.emplace(std::max(options_.max_commit_size, get_record_size(object.bytes.size())),
                           std::move(buffer));
     commit.is_relocation = is_relocation;
-    if (!is_relocation) commit.put_hashes.reserve(ExtentBuilder::max_object_count);
+    if (!is_relocation) commit.put_hashes.reserve(last_put_count_);
     last = commits_.rbegin();
   }
   Commit& commit = *last;
@@ -177,6 +177,7 @@ Task<> PackWriter::run_commits() {
     if (commit.extent && spare_buffers_.size() < max_spare_buffer_count) {
       spare_buffers_.push_back(commit.extent->take_buffer());
     }
+    if (!commit.put_hashes.empty()) last_put_count_ = commit.put_hashes.size();
     queued_bytes_ -= commit.byte_count;
     commit.outcome.set_value(status);
     commits_.pop_front();
@@ -226,20 +227,23 @@ void PackWriter::publish_objects(OpenPack& pack, const ExtentHeader& header, con
   newest_object_count_ = pack_->entries.size();
   files_.consume_space(pack.directory_index, header.size);
   table_.extend_pack(pack.pack_id, entries, pack.size);
-  // The payloads have displaced the index from the cache. A loop of its own overlaps the misses.
-  for (const PackEntry& entry : entries) index_.prefetch(entry.hash);
+  if (!commit.is_relocation && is_rule_enforced("store.mark_on_put_and_probe")) {
+    table_.mark_tail({pack.pack_id, header.first_ordinal});
+  }
+  // The payloads have displaced the index from the cache.
+  constexpr size_t distance = 2 * prefetch_distance;
+  for (const PackEntry& entry : entries.first(std::min(distance, entries.size())))
+    index_.prefetch(entry.hash);
   for (uint32_t index = 0; index < entries.size(); ++index) {
+    if (index + distance < entries.size()) index_.prefetch(entries[index + distance].hash);
     const PackEntry& entry = entries[index];
     const Location location{pack.pack_id, header.first_ordinal + index, entry.offset,
                             entry.stored_size};
-    if (!commit.is_relocation) {
-      table_.mark(location);
-    } else if (table_.is_live(commit.sources[index])) {
-      table_.supersede(commit.sources[index], location);
-    } else {
+    if (commit.is_relocation && !table_.is_live(commit.sources[index])) {
       table_.mark_deleted(location);
       continue;
     }
+    if (commit.is_relocation) table_.supersede(commit.sources[index], location);
     index_.insert({entry.hash, location});
   }
 }

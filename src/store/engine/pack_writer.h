@@ -128,6 +128,7 @@ class PackWriter {
   uint64_t next_commit_number_ = 0;
   std::deque<Commit> commits_;
   uint64_t queued_bytes_ = 0;
+  size_t last_put_count_ = 0;  // Of the last commit with puts. It sizes the next one.
   Condition has_commits_;
   Condition has_due_commit_;
   Condition has_capacity_;

@@ -25,6 +25,25 @@ PartitionSet decode_partitions(MarkFile::Words words) {
   return partitions;
 }
 
+// Each loop prefetches what the next one reads, so that the cache misses of a slice overlap.
+[[gnu::always_inline]] inline void insert_marks(MarkFile::Words marks, MarkFilters& filters) {
+  constexpr size_t slice_mark_count = 32;
+  const auto get_filter = [&](uint64_t mark) -> auto& {
+    return filters[get_partition(Mark{mark})];
+  };
+  for (size_t first = 0; first < marks.size(); first += slice_mark_count) {
+    const MarkFile::Words rest = marks.subspan(first);
+    const MarkFile::Words slice = rest.first(std::min(slice_mark_count, rest.size()));
+    for (const uint64_t mark : slice) __builtin_prefetch(&get_filter(mark));
+    for (const uint64_t mark : slice) {
+      if (const auto& filter = get_filter(mark)) filter->prefetch(Mark{mark});
+    }
+    for (const uint64_t mark : slice) {
+      if (auto& filter = get_filter(mark)) filter->insert(Mark{mark});
+    }
+  }
+}
+
 // Unmapping gigabytes of filters would occupy the event loop.
 Task<> release_subscription(std::shared_ptr<Subscription> subscription) {
   co_await run_in_worker([owned = std::move(subscription)]() mutable {
@@ -86,7 +105,7 @@ bool SavedMarks::apply_record(MarkRecordKind kind, MarkFile::Words words) {
   if (!subscription_) return false;
   switch (kind) {
     case MarkRecordKind::marks:
-      insert_marks(words);
+      run_vectorized<insert_marks>(words, subscription_->filters);
       return true;
     case MarkRecordKind::end_marker:
       subscription_->finished_task_ids.insert(MarkTaskId{words.front()});
@@ -108,16 +127,6 @@ bool SavedMarks::apply_record(MarkRecordKind kind, MarkFile::Words words) {
 void SavedMarks::apply_and_append(MarkRecordKind kind, MarkFile::Words words) {
   VARVE_CHECK(apply_record(kind, words), "a new mark record of kind={} is invalid", kind);
   file_.append(kind, words);
-}
-
-void SavedMarks::insert_marks(MarkFile::Words marks) {
-  Subscription& subscription = *subscription_;
-  for (size_t index = 0; index < marks.size(); ++index) {
-    const uint64_t later_mark = marks[std::min(index + 2 * prefetch_distance, marks.size() - 1)];
-    prefetch_mark(Mark{later_mark});
-    if (auto& filter = subscription.filters[get_partition(Mark{marks[index]})])
-      filter->insert(Mark{marks[index]});
-  }
 }
 
 void SavedMarks::end_cycle(GcEpoch epoch) {

@@ -71,7 +71,6 @@ class SavedMarks {
   // Applies a record to subscription_. Returns false if it is malformed or its cycle has ended.
   bool apply_record(MarkRecordKind kind, MarkFile::Words words);
   void apply_and_append(MarkRecordKind kind, MarkFile::Words words);
-  void insert_marks(MarkFile::Words marks);
   Status check_epoch(GcEpoch epoch) const;
   Status check_id(SubscriptionId id) const;
 

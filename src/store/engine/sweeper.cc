@@ -15,34 +15,65 @@ namespace {
 constexpr uint64_t range_filter_bytes = mebibyte;
 // The peers' filters are fetched for several ranges at once, until the local ones have this size.
 constexpr uint64_t batch_filter_bytes = 4 * mebibyte;
-// A step of a scan reads few pages, so one scan alone would follow the latency of the device.
-constexpr size_t concurrent_scan_count = 8;
+// One scan alone would follow the latency of the device.
+constexpr size_t concurrent_scan_count = 4;
+// A scan reads the pages of this many steps at a time.
+constexpr uint32_t steps_per_read = 4;
 // A checkpoint rewrites the pack table. It bounds what a restart repeats.
 constexpr uint64_t checkpoints_per_sweep = 16;
 constexpr uint64_t min_objects_per_checkpoint = 1'000'000;
 
-// Returns the partitions, from first, whose peer filters are fetched together.
-PartitionSet select_batch(const Subscription& subscription, const PartitionSet& partitions,
-                          PartitionIndex first) {
-  PartitionSet batch;
+// Returns the first of partitions, from first on, whose filters have about max_filter_bytes.
+PartitionSet select_partitions(const Subscription& subscription, const PartitionSet& partitions,
+                               PartitionIndex first, uint64_t max_filter_bytes) {
+  PartitionSet selection;
   uint64_t filter_bytes = 0;
   for (PartitionIndex partition = first;
-       partition < partition_count && filter_bytes < batch_filter_bytes; ++partition) {
+       partition < partition_count && filter_bytes < max_filter_bytes; ++partition) {
     if (!partitions[partition]) continue;
-    batch.set(partition);
+    selection.set(partition);
     filter_bytes += subscription.filters[partition]->get_size();
   }
-  return batch;
+  return selection;
 }
 
 // By its own filter, each owner would keep different garbage, which scrubs and repairs would copy
 // to the others. Requiring all three filters would let one faulty filter delete every copy.
-bool is_marked_by_majority(Mark mark, bool is_marked_locally,
-                           std::span<const MarkFilter> peer_filters) {
+[[gnu::always_inline]] inline bool is_marked_by_majority(Mark mark, bool is_marked_locally,
+                                                         std::span<const MarkFilter> peer_filters) {
   if (peer_filters.size() != 2 || peer_filters[0].may_contain(mark) == is_marked_locally) {
     return is_marked_locally;
   }
   return peer_filters[1].may_contain(mark);
+}
+
+struct MarkedEntry {
+  Mark mark{};
+  bool is_marked = false;
+};
+
+// Sets results for entries, which belong to the partition of the filters, and adds the marks that
+// filter contains to found_marks.
+[[gnu::always_inline]] inline void test_marks(std::span<const IndexEntry> entries, GcEpoch epoch,
+                                              const MarkFilter& filter,
+                                              std::span<const MarkFilter> peer_filters,
+                                              MarkFilter& found_marks,
+                                              std::span<MarkedEntry> results) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    results[index].mark = compute_mark(entries[index].hash, epoch);
+  }
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (index + prefetch_distance < entries.size()) {
+      const Mark later_mark = results[index + prefetch_distance].mark;
+      filter.prefetch(later_mark);
+      found_marks.prefetch(later_mark);
+      if (!peer_filters.empty()) peer_filters.front().prefetch(later_mark);
+    }
+    const Mark mark = results[index].mark;
+    const bool is_marked_locally = filter.may_contain(mark);
+    if (is_marked_locally) found_marks.insert(mark);
+    results[index].is_marked = is_marked_by_majority(mark, is_marked_locally, peer_filters);
+  }
 }
 
 // Unmapping the filters of a large partition would occupy the event loop.
@@ -73,20 +104,15 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PeerFilterFetcher fetch_
   PartitionSet batch = fetch_peer_filters ? PartitionSet() : partitions;
   PeerFilters peer_filters(partition_count);
   for (PartitionIndex first = 0; first < partition_count; ++first) {
-    if (!partitions[first]) continue;
+    if (!partitions[first] || result.swept_partitions[first]) continue;
     if (!batch[first]) {
-      batch = select_batch(*subscription, partitions, first);
+      batch = select_partitions(*subscription, partitions, first, batch_filter_bytes);
       co_await release_filters(std::move(peer_filters));
       peer_filters = co_await fetch_peer_filters(batch);
     }
-    PartitionIndex last = first;
-    uint64_t filter_bytes = subscription->filters[first]->get_size();
-    while (filter_bytes < range_filter_bytes && last + 1 < partition_count && batch[last + 1]) {
-      filter_bytes += subscription->filters[++last]->get_size();
-    }
-    VARVE_CO_RETURN_IF_ERROR(co_await sweep_range(subscription, peer_filters,
-                                                  KeyRange::from_partitions(first, last), result));
-    first = last;
+    // A node holds scattered partitions, and the index has next to nothing between them.
+    const PartitionSet range = select_partitions(*subscription, batch, first, range_filter_bytes);
+    VARVE_CO_RETURN_IF_ERROR(co_await sweep_range(subscription, peer_filters, range, result));
     const uint64_t object_count = result.retained_count + result.deleted_count;
     if (object_count < saved_object_count + objects_per_checkpoint) continue;
     saved_object_count = object_count;
@@ -100,48 +126,55 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PeerFilterFetcher fetch_
 }
 
 Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscription,
-                                  const PeerFilters& peer_filters, KeyRange range,
+                                  const PeerFilters& peer_filters, PartitionSet partitions,
                                   SweepResult& result) {
-  const PartitionIndex first = range.get_first_partition();
-  std::vector<uint64_t> block_counts;
-  for (PartitionIndex partition = first; partition <= range.get_last_partition(); ++partition) {
-    block_counts.push_back(subscription->filters[partition]->get_block_count());
-    result.swept_partitions.set(partition);
+  PartitionIndex first = partition_count, last = 0;
+  std::vector<uint64_t> block_counts(partition_count);
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (!partitions[partition]) continue;
+    first = std::min(first, partition);
+    last = partition;
+    block_counts[partition] = subscription->filters[partition]->get_block_count();
   }
+  result.swept_partitions |= partitions;
+  const KeyRange range = KeyRange::from_partitions(first, last);
   MarkFilters found_marks =
       co_await allocate_filters(std::move(block_counts), subscription->get_salt());
   // The key count is a multiple of 2^52, but may be 2^64.
   const uint64_t part_size = (range.last_key - range.first_key) / concurrent_scan_count + 1;
   const auto sweep_part = [&](size_t index) {
     const uint64_t first_key = range.first_key + index * part_size;
-    return sweep_keys(*subscription, peer_filters, {first_key, first_key + part_size - 1}, first,
+    return sweep_keys(*subscription, peer_filters, {first_key, first_key + part_size - 1},
                       found_marks, result);
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(concurrent_scan_count, concurrent_scan_count, sweep_part));
   // A mark without an object leaves, in 99 of 100 cases, a bit that no found object sets.
   result.intact_partitions |=
-      co_await run_in_worker([subscription, first, found = std::move(found_marks)] {
-        PartitionSet partitions;
+      co_await run_in_worker([subscription, found = std::move(found_marks)] {
+        PartitionSet intact_partitions;
         for (size_t index = 0; index < found.size(); ++index) {
-          partitions[first + index] = found[index] == subscription->filters[first + index];
+          intact_partitions[index] = found[index] && found[index] == subscription->filters[index];
         }
-        return partitions;
+        return intact_partitions;
       });
   co_return Status();
 }
 
 Task<Status> Sweeper::sweep_keys(const Subscription& subscription, const PeerFilters& peer_filters,
-                                 KeyRange range, PartitionIndex first_partition,
-                                 MarkFilters& found_marks, SweepResult& result) {
+                                 KeyRange range, MarkFilters& found_marks, SweepResult& result) {
+  ScanReadAhead read_ahead{.page_count = steps_per_read * options_.index_scan_page_count};
   for (std::optional<uint64_t> key = range.first_key; key;) {
     co_await yield_if_due(Priority::marking);
-    VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan, co_await index_.scan({*key, range.last_key}));
+    VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan,
+                              co_await index_.scan({*key, range.last_key}, read_ahead));
     VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription.epoch));
     supersede_older_copies(scan.entries);
-    std::erase_if(scan.entries, [](const auto& entry) { return is_fragment_key(entry.hash); });
+    std::erase_if(scan.entries, [&](const IndexEntry& entry) {
+      return is_fragment_key(entry.hash) || !found_marks[get_partition(entry.hash)];
+    });
     const std::vector<Location> garbage =
-        select_garbage(subscription, peer_filters, scan.entries, first_partition, found_marks);
+        select_garbage(subscription, peer_filters, scan.entries, found_marks);
     // After a suspension here, a probe could have found an object present whose mark was checked.
     if (!is_rule_enforced("store.mark_deleted_atomically")) co_await sleep_for(1ms);
     for (const Location& location : garbage) {
@@ -158,32 +191,21 @@ Task<Status> Sweeper::sweep_keys(const Subscription& subscription, const PeerFil
 std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
                                               const PeerFilters& peer_filters,
                                               std::span<const IndexEntry> entries,
-                                              PartitionIndex first_partition,
                                               MarkFilters& found_marks) {
+  std::vector<MarkedEntry> results(entries.size());
+  for (size_t first = 0, end = 0; first < entries.size(); first = end) {
+    const PartitionIndex partition = get_partition(entries[first].hash);
+    while (end < entries.size() && get_partition(entries[end].hash) == partition) ++end;
+    run_vectorized<test_marks>(entries.subspan(first, end - first), subscription.epoch,
+                               *subscription.filters[partition], peer_filters[partition],
+                               *found_marks[partition], std::span(results).subspan(first));
+  }
   std::vector<Location> garbage;
-  const auto get_mark = [&](size_t index) {
-    return compute_mark(entries[index].hash, subscription.epoch);
-  };
-  for (size_t index = 0; index < entries.size();) {
-    const PartitionIndex partition = get_partition(entries[index].hash);
-    const MarkFilter& filter = *subscription.filters[partition];
-    const std::span<const MarkFilter> other_filters = peer_filters[partition];
-    MarkFilter& found = *found_marks[partition - first_partition];
-    for (; index < entries.size() && get_partition(entries[index].hash) == partition; ++index) {
-      if (index + prefetch_distance < entries.size()) {
-        const Mark later_mark = get_mark(index + prefetch_distance);
-        filter.prefetch(later_mark);
-        found.prefetch(later_mark);
-        if (!other_filters.empty()) other_filters.front().prefetch(later_mark);
-      }
-      const Mark mark = get_mark(index);
-      const bool is_marked_locally = filter.may_contain(mark);
-      if (is_marked_locally) found.insert(mark);
-      if (is_marked_by_majority(mark, is_marked_locally, other_filters)) {
-        sample_record(entries, index, mark);
-      } else if (!put_marks_.is_marked(entries[index].location)) {
-        garbage.push_back(entries[index].location);
-      }
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (results[index].is_marked) {
+      sample_record(entries, index, results[index].mark);
+    } else if (!put_marks_.is_marked(entries[index].location)) {
+      garbage.push_back(entries[index].location);
     }
   }
   return garbage;

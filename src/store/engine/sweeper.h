@@ -9,27 +9,34 @@ namespace varve::store {
 // Deletes the objects that have no mark of either kind; LocalStore::sweep documents it.
 class Sweeper {
  public:
-  Sweeper(PackTable& table, IndexReader& index, const PutMarks& put_marks, SavedMarks& saved_marks)
-      : table_(table), index_(index), put_marks_(put_marks), saved_marks_(saved_marks) {}
+  Sweeper(const LocalStoreOptions& options, PackTable& table, IndexReader& index,
+          const PutMarks& put_marks, SavedMarks& saved_marks)
+      : options_(options),
+        table_(table),
+        index_(index),
+        put_marks_(put_marks),
+        saved_marks_(saved_marks) {}
 
   Task<Result<SweepResult>> sweep(GcEpoch epoch, PeerFilterFetcher fetch_peer_filters);
 
  private:
   Task<Status> sweep_range(std::shared_ptr<const Subscription> subscription,
-                           const PeerFilters& peer_filters, KeyRange range, SweepResult& result);
+                           const PeerFilters& peer_filters, PartitionSet partitions,
+                           SweepResult& result);
+  // It skips the partitions that have no filter in found_marks.
   Task<Status> sweep_keys(const Subscription& subscription, const PeerFilters& peer_filters,
-                          KeyRange range, PartitionIndex first_partition, MarkFilters& found_marks,
-                          SweepResult& result);
+                          KeyRange range, MarkFilters& found_marks, SweepResult& result);
   // Returns the locations of entries that are garbage, and adds those that the local filter
-  // contains to found_marks, which starts at first_partition.
+  // contains to found_marks.
   std::vector<Location> select_garbage(const Subscription& subscription,
                                        const PeerFilters& peer_filters,
                                        std::span<const IndexEntry> entries,
-                                       PartitionIndex first_partition, MarkFilters& found_marks);
+                                       MarkFilters& found_marks);
   void sample_record(std::span<const IndexEntry> entries, size_t index, Mark mark);
   // Deletes all but the newest copy of each object.
   void supersede_older_copies(std::vector<IndexEntry>& entries);
 
+  const LocalStoreOptions& options_;
   PackTable& table_;
   IndexReader& index_;
   const PutMarks& put_marks_;

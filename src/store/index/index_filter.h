@@ -9,6 +9,17 @@
 
 namespace varve::store {
 
+// Calls kernel(arguments...), which is always inlined, with AVX2 if the processor has it. A filter
+// operation in it then takes two vector instructions instead of eight shifts.
+template <auto kernel, typename... Arguments>
+void run_vectorized(Arguments&&... arguments) {
+#ifdef __x86_64__
+  const auto run_with_avx2 = [&]() __attribute__((target("avx2"))) { kernel(arguments...); };
+  if (__builtin_cpu_supports("avx2")) return run_with_avx2();
+#endif
+  kernel(arguments...);
+}
+
 // A Bloom filter in which a key sets one bit in each word of one cache line. The low 32 bits of a
 // key must be uniform. False positives: about 1% at 10 bits per key, and 0.2% at 14.
 class BloomFilter {
@@ -26,20 +37,18 @@ class BloomFilter {
   explicit BloomFilter(uint64_t block_count) : blocks_(block_count) {}
 
   void insert(uint64_t key) {
-    uint64_t bit_indexes = mix_bits(key);
-    for (uint64_t& word : blocks_[get_block_index(key)].words) {
-      word |= uint64_t{1} << (bit_indexes % 64);
-      bit_indexes /= 64;
-    }
+    const uint64_t bit_indexes = mix_bits(key);
+    std::array<uint64_t, 8>& words = blocks_[get_block_index(key)].words;
+    for (size_t index = 0; index < words.size(); ++index)
+      words[index] |= get_bit(bit_indexes, index);
   }
   bool may_contain(uint64_t key) const {
-    uint64_t bit_indexes = mix_bits(key);
-    uint64_t is_set = 1;
-    for (const uint64_t word : blocks_[get_block_index(key)].words) {
-      is_set &= word >> (bit_indexes % 64);
-      bit_indexes /= 64;
-    }
-    return is_set != 0;
+    const uint64_t bit_indexes = mix_bits(key);
+    const std::array<uint64_t, 8>& words = blocks_[get_block_index(key)].words;
+    uint64_t missing_bits = 0;
+    for (size_t index = 0; index < words.size(); ++index)
+      missing_bits |= ~words[index] & get_bit(bit_indexes, index);
+    return missing_bits == 0;
   }
   void prefetch(uint64_t key) const { __builtin_prefetch(&blocks_[get_block_index(key)]); }
 
@@ -50,6 +59,9 @@ class BloomFilter {
   MutableByteSpan get_bytes() { return std::as_writable_bytes(std::span(blocks_)); }
 
  private:
+  static uint64_t get_bit(uint64_t bit_indexes, size_t word_index) {
+    return uint64_t{1} << (bit_indexes >> (6 * word_index)) % 64;
+  }
   size_t get_block_index(uint64_t key) const { return (key & UINT32_MAX) * blocks_.size() >> 32; }
 
   std::vector<Block> blocks_;

@@ -102,14 +102,16 @@ Task<Status> copy_memtable(const Memtable& memtable, KeyRange range, const PackT
                            IndexRunWriter& writer) {
   std::vector<IndexEntry> entries;
   size_t slice_entry_count = 0;
-  for (auto index = range.get_first_partition(); index <= range.get_last_partition(); ++index) {
+  for (auto first = range.get_first_partition(); first <= range.get_last_partition();
+       first += Memtable::partitions_per_bucket) {
+    const PartitionIndex last =
+        std::min(first + Memtable::partitions_per_bucket - 1, range.get_last_partition());
     entries.clear();
-    memtable.append_entries(KeyRange::from_partitions(index, index), entries);
-    sort_entries(entries);
-    for (const IndexEntry& entry : entries) {
-      if (table.is_live(entry.location)) writer.add_entry(entry);
-    }
+    memtable.append_entries(KeyRange::from_partitions(first, last), entries);
     slice_entry_count += entries.size();
+    table.erase_deleted(entries);
+    sort_entries(entries);
+    writer.add_entries(entries);
     if (slice_entry_count < sort_slice_entry_count) continue;
     slice_entry_count = 0;
     co_await Scheduler::get_current().wait_for_next_iteration();

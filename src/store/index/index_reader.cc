@@ -275,24 +275,55 @@ KeyRange IndexReader::limit_scan_range(KeyRange range) const {
   return range;
 }
 
+Task<Status> IndexReader::read_scanned_pages(KeyRange prefix, KeyRange range,
+                                             ScanReadAhead& read_ahead) {
+  using RunPages = ScanReadAhead::RunPages;
+  std::vector<RunPages> earlier_runs = std::exchange(read_ahead.runs, {});
+  std::vector<std::pair<size_t, PageRange>> reads;
+  for (const auto& run : state_.get_runs(prefix.get_first_partition())) {
+    PageRange pages = run->find_pages(prefix);
+    const auto earlier = std::ranges::find(earlier_runs, run, &RunPages::run);
+    if (earlier != earlier_runs.end() && earlier->pages.first <= pages.first &&
+        pages.end <= earlier->pages.end) {
+      read_ahead.runs.push_back(std::move(*earlier));
+      continue;
+    }
+    pages.end =
+        std::clamp(pages.first + read_ahead.page_count, pages.end, run->find_pages(range).end);
+    reads.emplace_back(read_ahead.runs.size(), pages);
+    read_ahead.runs.push_back({.run = run});
+  }
+  co_return co_await for_each_concurrently(
+      reads.size(), max_concurrent_read_count, [&](size_t index) -> Task<Status> {
+        const auto [run_index, pages] = reads[index];
+        RunPages& run_pages = read_ahead.runs[run_index];
+        VARVE_CO_ASSIGN_OR_RETURN(run_pages.entries, co_await run_pages.run->read_pages(pages));
+        run_pages.pages = pages;
+        co_return Status();
+      });
+}
+
 Task<Result<IndexScan>> IndexReader::scan(KeyRange range) {
+  ScanReadAhead read_ahead;
+  co_return co_await scan(range, read_ahead);
+}
+
+Task<Result<IndexScan>> IndexReader::scan(KeyRange range, ScanReadAhead& read_ahead) {
   while (true) {
     VARVE_CO_RETURN_IF_ERROR(co_await wait_until_intact());
     const uint64_t generation = state_.generation;
     const KeyRange prefix = limit_scan_range(range);
-    const IndexRuns runs = state_.get_runs(prefix.get_first_partition());
-    IndexScan scan;
-    const Status status = co_await for_each_concurrently(
-        runs.size(), max_concurrent_read_count, [&](size_t index) -> Task<Status> {
-          VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await runs[index]->read_pages(
-                                                            runs[index]->find_pages(prefix)));
-          std::ranges::copy_if(
-              entries, std::back_inserter(scan.entries),
-              [&](const IndexEntry& entry) { return prefix.contains(entry.hash); });
-          co_return Status();
-        });
+    const Status status = co_await read_scanned_pages(prefix, range, read_ahead);
     if (!accept_reads(generation, status)) continue;
 
+    IndexScan scan;
+    scan.entries.reserve(2 * options_.index_scan_page_count * entries_per_index_page);
+    const auto get_key = [](const IndexEntry& entry) { return get_sort_key(entry.hash); };
+    for (const auto& [run, pages, entries] : read_ahead.runs) {
+      scan.entries.insert(scan.entries.end(),
+                          std::ranges::lower_bound(entries, prefix.first_key, {}, get_key),
+                          std::ranges::upper_bound(entries, prefix.last_key, {}, get_key));
+    }
     state_.active_memtable->append_entries(prefix, scan.entries);
     if (state_.frozen_memtable) state_.frozen_memtable->append_entries(prefix, scan.entries);
     table_.erase_deleted(scan.entries);

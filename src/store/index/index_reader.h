@@ -12,6 +12,19 @@ struct IndexScan {
   std::optional<uint64_t> next_key;
 };
 
+// What consecutive scans of one range have read of each run beyond their own entries. With it, a
+// scan of many small steps reads and verifies each page about once, in large requests.
+struct ScanReadAhead {
+  struct RunPages {
+    std::shared_ptr<IndexRun> run;
+    PageRange pages;
+    std::vector<IndexEntry> entries;
+  };
+
+  uint32_t page_count = 0;  // The least that is read of a run at a time, within the range.
+  std::vector<RunPages> runs;
+};
+
 // Searches the index. A result is exact at the moment at which its Task returns, so a caller acts
 // on it atomically until its next suspension. Searches wait while the index is rebuilt.
 class IndexReader {
@@ -39,6 +52,7 @@ class IndexReader {
   std::vector<Match> find_cached_by_prefix(std::span<const Hash> hashes) const;
   // Returns the entries of a prefix of range, which are a few thousand at most.
   Task<Result<IndexScan>> scan(KeyRange range);
+  Task<Result<IndexScan>> scan(KeyRange range, ScanReadAhead& read_ahead);
   // Returns an upper bound.
   uint64_t estimate_entry_count(PartitionIndex partition) const;
   // Divides the live objects among the partitions in proportion to their entries.
@@ -96,6 +110,8 @@ class IndexReader {
   Locations select_locations(const Search& search) const;
   uint64_t count_memtable_entries(PartitionIndex partition) const;
   KeyRange limit_scan_range(KeyRange range) const;
+  // Makes read_ahead hold the pages of prefix, of exactly the current runs.
+  Task<Status> read_scanned_pages(KeyRange prefix, KeyRange range, ScanReadAhead& read_ahead);
 
   const LocalStoreOptions& options_;
   const StoreFiles& files_;

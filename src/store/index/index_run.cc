@@ -22,6 +22,15 @@ Task<BloomFilter> allocate_filter(const RunInfo& info) {
   return run_in_worker([count = get_filter_block_count(info)] { return BloomFilter(count); });
 }
 
+[[gnu::always_inline]] inline void insert_filter_keys(std::span<const IndexEntry> entries,
+                                                      BloomFilter& filter) {
+  for (size_t index = 0; index < entries.size(); ++index) {
+    const size_t prefetch_index = std::min(index + 2 * prefetch_distance, entries.size() - 1);
+    filter.prefetch(get_filter_key(entries[prefetch_index].hash));
+    filter.insert(get_filter_key(entries[index].hash));
+  }
+}
+
 Task<Status> read_summary_part(File& file, uint64_t offset, MutableByteSpan destination) {
   for (size_t position = 0; position < destination.size(); position += summary_piece_size) {
     const size_t size = std::min(summary_piece_size, destination.size() - position);
@@ -202,11 +211,7 @@ void IndexRunWriter::add_page(std::span<const IndexEntry> entries, MutableByteSp
 Task<Status> IndexRunWriter::write_pages(size_t page_count) {
   if (page_count == 0) co_return Status();
   const size_t entry_count = std::min(entries_.size(), page_count * entries_per_index_page);
-  for (size_t index = 0; index < entry_count; ++index) {
-    const size_t prefetch_index = std::min(index + prefetch_distance, entry_count - 1);
-    run_->filter_.prefetch(get_filter_key(entries_[prefetch_index].hash));
-    run_->filter_.insert(get_filter_key(entries_[index].hash));
-  }
+  run_vectorized<insert_filter_keys>(std::span(entries_).first(entry_count), run_->filter_);
   const uint64_t offset = run_->get_fences_offset();
   const Buffer pages = Buffer::allocate_aligned(page_count * index_page_size);
   for (size_t index = 0; index < page_count; ++index) {

@@ -128,6 +128,9 @@ class IndexRunWriter {
   Task<Status> create(IndexPageCache& cache, RunInfo info);
   // Entries come in sort key order.
   void add_entry(const IndexEntry& entry) { entries_.push_back(entry); }
+  void add_entries(std::span<const IndexEntry> entries) {
+    entries_.insert(entries_.end(), entries.begin(), entries.end());
+  }
   bool is_buffer_full() const {
     return entries_.size() >= index_transfer_page_count * entries_per_index_page;
   }

@@ -32,7 +32,7 @@ class IndexWriter {
 
   // entry.location is live, and newer than every location that was inserted earlier.
   void insert(const IndexEntry& entry);
-  void prefetch(const Hash& hash) const { state_.active_memtable->prefetch_for_insert(hash); }
+  void prefetch(const Hash& hash) const { state_.active_memtable->prefetch(hash); }
   // Reports that pack_id and all earlier packs are closed and inserted.
   void finish_pack(PackId pack_id);
   // Waits while flushes or merges lag, or returns the error that holds them up.

@@ -1,6 +1,7 @@
 #include "store/pack/index_format.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/checksum.h"
 #include "base/units.h"
@@ -22,15 +23,41 @@ uint32_t compute_page_checksum(ChecksumKey key, ByteSpan page) {
                               page.first(index_page_size).subspan(sizeof(PageHeader::checksum)));
 }
 
+bool precedes(const IndexEntry& left, const IndexEntry& right) {
+  if (left.hash.get_word(0) != right.hash.get_word(0)) {
+    return get_sort_key(left.hash) < get_sort_key(right.hash);
+  }
+  return std::tie(left.hash, right.location) < std::tie(right.hash, left.location);
+}
+
 }  // namespace
 
-void sort_entries(std::span<IndexEntry> entries) {
-  std::ranges::sort(entries, [](const IndexEntry& left, const IndexEntry& right) {
-    if (left.hash.get_word(0) != right.hash.get_word(0)) {
-      return get_sort_key(left.hash) < get_sort_key(right.hash);
-    }
-    return std::tie(left.hash, right.location) < std::tie(right.hash, left.location);
-  });
+// Hashes are uniform, so a counting sort by their leading bits leaves few entries out of order.
+void sort_entries(std::vector<IndexEntry>& entries) {
+  if (entries.size() < 2) return;
+  uint64_t min_key = UINT64_MAX, max_key = 0;
+  for (const IndexEntry& entry : entries) {
+    min_key = std::min(min_key, get_sort_key(entry.hash));
+    max_key = std::max(max_key, get_sort_key(entry.hash));
+  }
+  // There are up to eight buckets per entry.
+  const int shift =
+      std::max<int>(std::bit_width(max_key - min_key) - std::bit_width(entries.size()) - 2, 0);
+  const auto get_bucket = [&](const IndexEntry& entry) {
+    return (get_sort_key(entry.hash) - min_key) >> shift;
+  };
+  std::vector<uint32_t> positions(((max_key - min_key) >> shift) + 1);
+  for (const IndexEntry& entry : entries) ++positions[get_bucket(entry)];
+  std::exclusive_scan(positions.begin(), positions.end(), positions.begin(), uint32_t{0});
+  const std::vector<IndexEntry> unsorted_entries = entries;
+  for (const IndexEntry& entry : unsorted_entries) entries[positions[get_bucket(entry)]++] = entry;
+  for (auto entry = entries.begin() + 1; entry < entries.end(); ++entry) {
+    if (!precedes(*entry, *(entry - 1))) continue;
+    const uint64_t bucket = get_bucket(*entry);
+    const auto end = entries.begin() + positions[bucket];
+    std::sort(entries.begin() + (bucket == 0 ? 0 : positions[bucket - 1]), end, precedes);
+    entry = end - 1;
+  }
 }
 
 size_t find_lower_bound(std::span<const uint64_t> sorted_keys, uint64_t key) {

@@ -24,8 +24,9 @@ static_assert(PlainData<IndexEntry> && sizeof(IndexEntry) == 48);
 inline uint64_t get_sort_key(const Hash& hash) { return __builtin_bswap64(hash.get_word(0)); }
 inline uint64_t get_filter_key(const Hash& hash) { return hash.get_word(1); }
 
-// Orders by hash, and the copies of one object from the newest to the oldest.
-void sort_entries(std::span<IndexEntry> entries);
+// Orders by hash, and the copies of one object from the newest to the oldest. It takes linear time
+// unless many keys are close together.
+void sort_entries(std::vector<IndexEntry>& entries);
 
 // Returns the index of the first of sorted_keys that is at least key. If they are uniform, it reads
 // about three cache lines, where a binary search of a large run reads twenty.

@@ -44,6 +44,26 @@ TEST(FindLowerBoundTest, AgreesWithABinarySearchOnUniformAndClusteredKeys) {
   }
 }
 
+TEST(SortEntriesTest, AgreesWithAComparisonSortOnUniformClusteredAndEqualKeys) {
+  simulator::Random random(1);
+  for (const size_t count : {0, 1, 2, 3, 100, 5000}) {
+    for (const int cluster_shift : {0, 40, 62}) {
+      std::vector<IndexEntry> entries(count);
+      for (uint32_t ordinal = 0; ordinal < count; ++ordinal) {
+        const uint64_t key = random.draw_word() >> (random.draw_bool(0.1) ? 0 : cluster_shift);
+        const std::array<uint64_t, 4> words{__builtin_bswap64(key), random.draw_below(2)};
+        entries[ordinal] = {std::bit_cast<Hash>(words), {.ordinal = ordinal}};
+      }
+      std::vector<IndexEntry> expected = entries;
+      std::ranges::sort(expected, [](const IndexEntry& left, const IndexEntry& right) {
+        return std::tie(left.hash, right.location) < std::tie(right.hash, left.location);
+      });
+      sort_entries(entries);
+      ASSERT_TRUE(entries == expected) << "count=" << count << " cluster_shift=" << cluster_shift;
+    }
+  }
+}
+
 TEST(MemtableTest, AgreesWithAnOrderedMapWhileItGrows) {
   Memtable memtable(1, 1);
   std::map<Hash, Location> expected;
