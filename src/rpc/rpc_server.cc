@@ -9,6 +9,7 @@
 #include "rpc/incarnation_table.h"
 #include "rpc/tls_socket.h"
 #include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
 
 namespace varve::rpc {
 namespace {
@@ -18,6 +19,10 @@ constexpr size_t max_error_message_size = 16 * kibibyte;
 constexpr Duration body_progress_timeout = 10s;
 // Any hypervisor has the role client, and needs only a ping or a refusal from an RPC port.
 constexpr size_t max_client_input_size = 16 * kibibyte;
+// Connections leave a loop that was busy for the first share of an interval, and return below the
+// second. Leaving saves a loop about half of its time, so they do not oscillate.
+constexpr Duration busy_sample_interval = 500ms;
+constexpr double min_busy_ratio_to_leave = 0.6, max_busy_ratio_to_return = 0.2;
 
 // The echo lets a peer test large packets in both directions.
 Task<Result<BufferChain>> handle_ping(RpcRequest request) {
@@ -60,14 +65,29 @@ Task<> shut_down_when_stalled(Socket& socket, const SocketReader& reader) {
 
 }  // namespace
 
-struct RpcServer::Connection {
-  explicit Connection(size_t max_request_bytes) : request_bytes(max_request_bytes) {}
+// Where the responses of a connection go. Only the loop of server uses writer and successor.
+struct RpcServer::ResponseRoute {
+  explicit ResponseRoute(RpcServer& owner) : server(owner) {}
 
-  // Null after the connection has closed, while its handlers finish.
+  RpcServer& server;
+  std::optional<SocketWriter> writer;
+  std::shared_ptr<ResponseRoute> successor;  // Set once the socket has moved to another loop.
+};
+
+// A connection during its stay on one loop.
+struct RpcServer::Connection {
+  explicit Connection(RpcServer& server)
+      : route(std::make_shared<ResponseRoute>(server)),
+        request_bytes(server.options_.max_connection_request_bytes) {}
+  ~Connection() { writer.reset(); }
+
+  // Null after the connection has closed or moved, while its handlers finish.
   std::unique_ptr<Socket> socket;
   std::optional<SocketReader> reader;
-  std::optional<SocketWriter> writer;
+  const std::shared_ptr<ResponseRoute> route;
+  std::optional<SocketWriter>& writer = route->writer;
 
+  std::string peer_address;
   PeerIdentity peer;
   PeerIncarnation incarnation;
   Semaphore request_bytes;
@@ -80,6 +100,22 @@ RpcServer::RpcServer(Runtime& runtime, const TlsContext* tls, RpcServerOptions o
       options_(options),
       request_bytes_(options.max_total_request_bytes) {
   register_handler(ping_method, handle_ping, PeerRole::client);
+}
+
+RpcServer::~RpcServer() {
+  for (std::unique_ptr<RpcServer>& server : connection_servers_) {
+    const Scheduler::Scope scope(server->runtime_);
+    server.reset();
+  }
+}
+
+void RpcServer::add_connection_loops(std::span<Runtime* const> runtimes) {
+  for (Runtime* runtime : runtimes) {
+    RpcServerOptions options = options_;
+    options.max_total_request_bytes /= runtimes.size();
+    connection_servers_.push_back(std::make_unique<RpcServer>(*runtime, tls_, std::move(options)));
+    connection_servers_.back()->main_server_ = this;
+  }
 }
 
 void RpcServer::register_handler(Method method, Handler handler, PeerRole least_role) {
@@ -110,8 +146,8 @@ Task<> RpcServer::accept_connections() {
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
-  const std::string peer_address = socket->get_peer_address();
-  Connection connection(options_.max_connection_request_bytes);
+  Connection connection(*this);
+  connection.peer_address = socket->get_peer_address();
   Status status = co_await run_with_timeout(options_.handshake_timeout,
                                             perform_handshake(connection, std::move(socket)));
   if (status.ok()) {
@@ -120,9 +156,13 @@ Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
       requests = run_with_timeout(options_.handshake_timeout, std::move(requests));
     status = co_await requests;
   }
-  if (status.code() != StatusCode::kUnavailable) {
+  co_await finish_connection(connection, status);
+}
+
+Task<> RpcServer::finish_connection(Connection& connection, Status status) {
+  if (!status.ok() && status.code() != StatusCode::kUnavailable) {
     count_rejected_connection("protocol_error");
-    spdlog::warn("closing RPC connection peer={} error=\"{}\"", peer_address, status);
+    spdlog::warn("closing RPC connection peer={} error=\"{}\"", connection.peer_address, status);
   }
   connection.writer.reset();
   connection.reader.reset();
@@ -157,6 +197,10 @@ Task<Status> RpcServer::receive_requests(Connection& connection) {
     }
     if (reader.get_buffered_bytes().size() < sizeof(FrameHeader))
       VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(FrameHeader)));
+    if (RpcServer& target = select_server(connection); &target != this) {
+      move_connection(connection, target);
+      co_return Status();
+    }
     const size_t body_size = ByteReader(reader.get_buffered_bytes()).read<FrameHeader>().body_size;
     input_size += sizeof(FrameHeader) + body_size;
     if (connection.peer.role == PeerRole::client && input_size > max_client_input_size) {
@@ -197,6 +241,74 @@ Task<Status> RpcServer::receive_requests(Connection& connection) {
   }
 }
 
+RpcServer& RpcServer::select_server(const Connection& connection) {
+  const bool is_main_server = main_server_ == this;
+  // A socket moves only without a pending send. A client's limits are counted on this loop.
+  if (main_server_->is_busy_.load(std::memory_order_relaxed) != is_main_server ||
+      connection.writer->get_queued_size() > 0 || connection.peer.role == PeerRole::client) {
+    return *this;
+  }
+  if (!is_main_server) return *main_server_;
+  return *connection_servers_[moved_connection_count_++ % connection_servers_.size()];
+}
+
+void RpcServer::move_connection(Connection& connection, RpcServer& target) {
+  static prometheus::Counter& moved_connections =
+      get_counter("varve_rpc_moved_connections_total",
+                  "Moves of a connection between the loop of its handlers and another one");
+  moved_connections.Increment();
+  connection.writer.reset();
+  auto successor = std::make_unique<Connection>(target);
+  successor->socket = std::move(connection.socket);
+  successor->socket->move_to(target.runtime_);
+  successor->reader.emplace(*std::move(connection.reader));
+  successor->peer_address = connection.peer_address;
+  successor->peer = connection.peer;
+  successor->incarnation = connection.incarnation;
+  connection.route->successor = successor->route;
+  target.runtime_.post([&target, successor = std::move(successor)]() mutable {
+    target.connection_tasks_.spawn(target.resume_connection(std::move(successor)));
+  });
+}
+
+Task<> RpcServer::resume_connection(std::unique_ptr<Connection> connection) {
+  connection->writer.emplace(*connection->socket);
+  const Status status = co_await receive_requests(*connection);
+  co_await finish_connection(*connection, status);
+}
+
+// A posted response follows the posted connection, so the successor has its writer by then.
+void RpcServer::send_response(ResponseRoute& route, FrameHeader header,
+                              Result<BufferChain> response) {
+  if (route.writer) return write_response(*route.writer, header, std::move(response));
+  if (route.successor == nullptr) return;
+  route.successor->server.runtime_.post(
+      [successor = route.successor, header, response = std::move(response)]() mutable {
+        send_response(*successor, header, std::move(response));
+      });
+}
+
+// Requests trigger it, so an idle server needs no timer.
+void RpcServer::update_busy_state() {
+  const Duration interval = runtime_.get_monotonic_time() - sample_time_;
+  if (runtime_.should_inject_fault("rpc.move_connections")) is_busy_ = !is_busy_;
+  if (interval < busy_sample_interval) return;
+  const Duration busy_time = runtime_.get_busy_time() - sampled_busy_time_;
+  sample_time_ += interval;
+  sampled_busy_time_ += busy_time;
+  is_busy_ = busy_time > interval * (is_busy_ ? max_busy_ratio_to_return : min_busy_ratio_to_leave);
+}
+
+Task<Result<BufferChain>> RpcServer::forward_request(Method method, Buffer body,
+                                                     PeerIdentity peer) {
+  // run_on keeps the closure, and so peer, until the handler has ended.
+  return run_on(
+      main_server_->runtime_, main_server_->local_handlers_,
+      [server = main_server_, method, body = std::move(body), peer = std::move(peer)]() mutable {
+        return server->run_handler(method, std::move(body), peer);
+      });
+}
+
 Task<> RpcServer::handle_request(Connection& connection, Frame request,
                                  Semaphore::Permit /*connection_permit*/,
                                  Semaphore::Permit /*server_permit*/) {
@@ -205,7 +317,7 @@ Task<> RpcServer::handle_request(Connection& connection, Frame request,
   // A replacement may have read this node's data while the handler was still writing.
   if (const Status status = connection.incarnation.check_is_latest(); !status.ok())
     response = status;
-  if (connection.writer) write_response(*connection.writer, request.header, std::move(response));
+  send_response(*connection.route, request.header, std::move(response));
 }
 
 void RpcServer::deliver_local_request(Method method, BufferChain body,
@@ -234,6 +346,8 @@ Task<> RpcServer::handle_local_request(Method method, BufferChain body, Runtime&
 
 Task<Result<BufferChain>> RpcServer::run_handler(Method method, Buffer body,
                                                  const PeerIdentity& peer) {
+  if (main_server_ != this) return forward_request(method, std::move(body), peer);
+  if (!connection_servers_.empty()) update_busy_state();
   const auto entry = registrations_.find(method);
   if (entry == registrations_.end()) {
     return refuse_request(

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <atomic>
 #include <functional>
 #include <string>
 
@@ -47,6 +48,13 @@ class RpcServer {
   using ResponseHandler = absl::AnyInvocable<void(const Result<BufferChain>&)>;
 
   RpcServer(Runtime& runtime, const TlsContext* tls, RpcServerOptions options = {});
+  // With connection loops, no loop may be running.
+  ~RpcServer();
+
+  // While this server's loop is busy, runtimes take over receiving, decrypting and sending for its
+  // connections. Handlers still run on this loop, in the same order. That costs each request two
+  // more wake-ups, so connections return when the load falls. Call it once, before listen.
+  void add_connection_loops(std::span<Runtime* const> runtimes);
 
   // A node may call every method; an admin those with least_role admin or client.
   void register_handler(Method method, Handler handler, PeerRole least_role = PeerRole::node);
@@ -82,16 +90,27 @@ class RpcServer {
     PeerRole least_role;
     LocalHandler local_handler = {};
   };
+  struct ResponseRoute;
   struct Connection;
 
   Task<> accept_connections();
   Task<> serve_connection(std::unique_ptr<Socket> socket);
   Task<Status> perform_handshake(Connection& connection, std::unique_ptr<Socket> socket);
+  // Closes connection unless status is ok, and waits for its handlers.
+  Task<> finish_connection(Connection& connection, Status status);
+  // Succeeds only after it has moved the socket to another loop.
   Task<Status> receive_requests(Connection& connection);
+  // Returns the server that should have connection now.
+  RpcServer& select_server(const Connection& connection);
+  static void move_connection(Connection& connection, RpcServer& target);
+  Task<> resume_connection(std::unique_ptr<Connection> connection);
+  static void send_response(ResponseRoute& route, FrameHeader header, Result<BufferChain> response);
+  void update_busy_state();
   Task<> handle_request(Connection& connection, Frame request, Semaphore::Permit connection_permit,
                         Semaphore::Permit server_permit);
   Task<> handle_local_request(Method method, BufferChain body, Runtime& caller,
                               ResponseHandler handle_response);
+  Task<Result<BufferChain>> forward_request(Method method, Buffer body, PeerIdentity peer);
   Task<Result<BufferChain>> run_handler(Method method, Buffer body, const PeerIdentity& peer);
 
   Runtime& runtime_;
@@ -101,6 +120,13 @@ class RpcServer {
   Semaphore request_bytes_;
   std::unique_ptr<Listener> listener_;
   const PeerIdentity local_peer_{.role = PeerRole::node};
+  // The server that has the handlers. It is this one, unless this is one of its connection servers.
+  RpcServer* main_server_ = this;
+  std::vector<std::unique_ptr<RpcServer>> connection_servers_;
+  size_t moved_connection_count_ = 0;
+  std::atomic<bool> is_busy_ = false;
+  MonotonicTime sample_time_;
+  Duration sampled_busy_time_{};
   TaskGroup local_handlers_;
   TaskGroup connection_tasks_;
   TaskGroup accept_task_;

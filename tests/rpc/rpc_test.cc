@@ -1,5 +1,8 @@
 #include <gmock/gmock.h>
 
+#include <deque>
+
+#include "base/metrics.h"
 #include "rpc/rpc_client.h"
 #include "rpc/rpc_server.h"
 #include "runtime/combinators.h"
@@ -64,6 +67,72 @@ class RpcTest : public testing::Test {
   RpcClient client_{simulator_.get_driver(), nullptr, {.max_send_queue_size = 8 * mebibyte}};
   TaskGroup tasks_;
 };
+
+class ConnectionLoopTest : public RpcTest {
+ protected:
+  ConnectionLoopTest() {
+    start_server();
+    server_->add_connection_loops(
+        std::array<Runtime*, 2>{&host_.add_runtime(), &host_.add_runtime()});
+  }
+
+  // Makes the server see this load in its next sample.
+  void report_load(double busy_ratio) {
+    simulator_.run_for(1s);
+    runtime_.add_busy_time(std::chrono::duration_cast<Duration>(busy_ratio * 1s));
+  }
+  double get_move_count() const { return moves_.Value() - initial_move_count_; }
+
+  simulator::SimulatedRuntime& runtime_ = host_.get_runtime();
+  prometheus::Counter& moves_ = get_counter("varve_rpc_moved_connections_total", "");
+  const double initial_move_count_ = moves_.Value();
+};
+
+TEST_F(ConnectionLoopTest, MovesAConnectionOnlyWhileTheLoopIsBusy) {
+  const std::pair<double, double> steps[] = {{0, 0}, {0.5, 0}, {0.9, 1}, {0.3, 1}, {0.1, 2}};
+  for (const auto& [busy_ratio, expected_move_count] : steps) {
+    report_load(busy_ratio);
+    for (int count = 0; count < 3; ++count) ASSERT_OK(get_call_status(echo_method));
+    EXPECT_EQ(get_call_status(failing_method).code(), StatusCode::kNotFound);
+    EXPECT_EQ(get_move_count(), expected_move_count) << "busy_ratio=" << busy_ratio;
+  }
+}
+
+TEST_F(ConnectionLoopTest, KeepsTheOrderOfRequestsAndTheResponsesOfRunningHandlers) {
+  std::vector<size_t> sizes;
+  std::deque<std::optional<Result<Buffer>>> responses;
+  Condition is_done;
+  const auto start_call = [&](Method method, size_t size) {
+    simulator_.get_driver().run_in_scope(
+        [&] { tasks_.spawn(store_result(call(method, size), responses.emplace_back(), is_done)); });
+  };
+  for (int step = 0; step < 8; ++step) {
+    report_load(step % 2);
+    start_call(slow_method, 0);
+    for (int count = 0; count < 20; ++count) {
+      start_call(echo_method, sizes.emplace_back(1000 * sizes.size()));
+      simulator_.run_for(count * 10us);
+    }
+  }
+  simulator_.run_for(2 * slow_handler_duration);
+  EXPECT_EQ(get_move_count(), 7);
+  EXPECT_EQ(received_sizes_, sizes);
+  for (const auto& response : responses) EXPECT_OK(response.value_or(absl::UnknownError("none")));
+}
+
+TEST_F(ConnectionLoopTest, FinishesTheHandlersOfAMovedConnectionThatCloses) {
+  ASSERT_OK(get_call_status(echo_method));
+  report_load(1);
+  {
+    RpcClient client(simulator_.get_driver(), nullptr);
+    for (const Method method : {echo_method, echo_method, slow_method}) {
+      simulator_.run(client.call(address, method, {}, 100ms)).IgnoreError();
+    }
+  }
+  EXPECT_EQ(get_move_count(), 1);
+  simulator_.run_for(2 * slow_handler_duration);
+  EXPECT_EQ(finished_count_, 1);
+}
 
 TEST_F(RpcTest, CallsALocalServerInOrderWithoutTheNetwork) {
   start_server();
