@@ -23,7 +23,7 @@ struct NodeOptions {
   // That of the stores of NodeEnvironment::create_meta_store: at least the one that is saved.
   meta::RecoveryCount recovery_count{};
   uint64_t object_cache_bytes = gibibyte;
-  // The first has the store's index.
+  // The first has the store's tables and marks.
   std::vector<health::Device> devices;
   // Describes each configured device that had failed at the start, and is not used.
   std::vector<std::string> excluded_device_faults;

@@ -19,7 +19,7 @@ struct SpaceReserve {
 };
 
 struct LocalStoreOptions {
-  // One per device; created if missing. The first also holds the index.
+  // One per device; created if missing. The first also holds all files but packs and runs.
   std::vector<std::string> directories;
   // Bounds the bytes of all files; zero leaves only the bound of the devices.
   uint64_t capacity_limit_bytes = 0;

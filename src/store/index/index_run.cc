@@ -44,9 +44,9 @@ Task<Status> read_summary_part(File& file, uint64_t offset, MutableByteSpan dest
 }  // namespace
 
 Task<Result<std::shared_ptr<IndexRun>>> IndexRun::load(StoreFiles& files, IndexPageCache& cache,
-                                                       RunInfo info) {
-  VARVE_CO_ASSIGN_OR_RETURN(auto file,
-                            co_await files.open_file(FileKind::run, get_value(info.run_id)));
+                                                       RunInfo info, size_t directory_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto file, co_await files.open_file(FileKind::run, get_value(info.run_id), directory_index));
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t file_size, co_await file->get_size());
   if (file_size < info.page_count * index_page_size +
                       get_filter_block_count(info) * sizeof(BloomFilter::Block)) {
@@ -56,6 +56,7 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexRun::load(StoreFiles& files, IndexP
   BloomFilter filter = co_await allocate_filter(info);
   auto run = std::make_shared<IndexRun>(cache, info, files.get_store_id(), std::move(file),
                                         std::move(filter));
+  run->directory_index_ = directory_index;
   run->fence_keys_.resize(info.page_count);
   run->is_page_observed_.resize(info.page_count);
   VARVE_CO_RETURN_IF_ERROR(
@@ -188,12 +189,13 @@ Task<> IndexRun::cache_page_group(uint32_t page_index) {
   }
 }
 
-Task<Status> IndexRunWriter::create(IndexPageCache& cache, RunInfo info) {
-  VARVE_CO_ASSIGN_OR_RETURN(auto file,
-                            co_await files_.create_file(FileKind::run, get_value(info.run_id)));
+Task<Status> IndexRunWriter::create(IndexPageCache& cache, RunInfo info, size_t directory_index) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto file, co_await files_.create_file(
+                                           FileKind::run, get_value(info.run_id), directory_index));
   BloomFilter filter = co_await allocate_filter(info);
   run_ = std::make_shared<IndexRun>(cache, info, files_.get_store_id(), std::move(file),
                                     std::move(filter));
+  run_->directory_index_ = directory_index;
   run_->fence_keys_.reserve(divide_rounding_up(info.filter_key_count, entries_per_index_page));
   co_return Status();
 }

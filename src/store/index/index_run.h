@@ -31,6 +31,13 @@ struct IndexPageCache {
   IntrusiveList<Page> pages, pinned_pages;
 };
 
+struct RunFile {
+  bool operator==(const RunFile&) const = default;
+
+  RunId run_id{};
+  size_t directory_index = 0;
+};
+
 // The pages [first, end).
 struct PageRange {
   uint32_t first = 0;
@@ -45,7 +52,7 @@ class IndexRun {
 
   // Returns kDataLoss or kNotFound unless the file matches info.
   static Task<Result<std::shared_ptr<IndexRun>>> load(StoreFiles& files, IndexPageCache& cache,
-                                                      RunInfo info);
+                                                      RunInfo info, size_t directory_index);
   IndexRun(IndexPageCache& cache, RunInfo info, StoreId store_id, std::unique_ptr<File> file,
            BloomFilter filter)
       : cache_(cache),
@@ -60,6 +67,7 @@ class IndexRun {
   }
 
   const RunInfo& get_info() const { return info_; }
+  RunFile get_file() const { return {info_.run_id, directory_index_}; }
   const BloomFilter& get_filter() const { return filter_; }
   uint64_t get_fence_key(uint32_t page_index) const { return fence_keys_[page_index]; }
   uint64_t get_file_size() const;
@@ -103,6 +111,7 @@ class IndexRun {
   IndexPageCache& cache_;
   RunInfo info_;
   ChecksumKey key_;
+  size_t directory_index_ = 0;
   std::unique_ptr<File> file_;
   BloomFilter filter_;
   std::vector<uint64_t> fence_keys_;
@@ -125,7 +134,7 @@ class IndexRunWriter {
   explicit IndexRunWriter(StoreFiles& files) : files_(files) {}
 
   // info supplies run_id, shard_index and filter_key_count.
-  Task<Status> create(IndexPageCache& cache, RunInfo info);
+  Task<Status> create(IndexPageCache& cache, RunInfo info, size_t directory_index);
   // Entries come in sort key order.
   void add_entry(const IndexEntry& entry) { entries_.push_back(entry); }
   void add_entries(std::span<const IndexEntry> entries) {

@@ -49,17 +49,22 @@ Task<Status> IndexWriter::load_runs(PackId first_unknown_pack) {
                          first_unknown_pack);
   }
   const Semaphore::Permit lock = co_await merge_mutex_.acquire();
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<RunFile> run_files, co_await list_run_files());
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       manifest.runs.size(), max_concurrent_load_count, [&](size_t index) -> Task<Status> {
         const RunInfo& info = manifest.runs[index];
-        VARVE_CO_ASSIGN_OR_RETURN(auto run, co_await IndexRun::load(files_, state_.cache, info));
+        const auto file = std::ranges::find(run_files, info.run_id, &RunFile::run_id);
+        if (file == run_files.end())
+          co_return make_error(StatusCode::kDataLoss, "run_id={} has no file", info.run_id);
+        VARVE_CO_ASSIGN_OR_RETURN(
+            auto run, co_await IndexRun::load(files_, state_.cache, info, file->directory_index));
         state_.shards[info.shard_index].push_back(std::move(run));
         next_run_id_ = std::max(next_run_id_, get_next(info.run_id));
         co_return Status();
       }));
   first_unindexed_pack_ = manifest.first_unindexed_pack;
   publish_change();
-  co_return co_await remove_unused_runs();
+  co_return co_await remove_unused_runs(std::move(run_files));
 }
 
 Task<Status> IndexWriter::reset() {
@@ -76,17 +81,29 @@ Task<Status> IndexWriter::reset() {
   publish_change();
   VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::manifest, 0));
   VARVE_CO_RETURN_IF_ERROR(co_await files_.sync_directory());
-  co_return co_await remove_unused_runs();
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<RunFile> run_files, co_await list_run_files());
+  co_return co_await remove_unused_runs(std::move(run_files));
 }
 
-Task<Status> IndexWriter::remove_unused_runs() {
-  VARVE_CO_ASSIGN_OR_RETURN(auto run_files, co_await files_.list_files(FileKind::run));
+Task<Result<std::vector<RunFile>>> IndexWriter::list_run_files() {
+  std::vector<RunFile> files;
+  for (size_t index = 0; index < files_.get_directory_count(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto numbers,
+                              co_await files_.list_directory(FileKind::run, index));
+    for (const uint64_t number : numbers) files.push_back({static_cast<RunId>(number), index});
+  }
+  co_return files;
+}
+
+Task<Status> IndexWriter::remove_run_file(RunFile file) {
+  return files_.remove_file(FileKind::run, get_value(file.run_id), file.directory_index);
+}
+
+Task<Status> IndexWriter::remove_unused_runs(std::vector<RunFile> files) {
   for (const IndexRuns& runs : state_.shards) {
-    for (const auto& run : runs) run_files.erase(get_value(run->get_info().run_id));
+    for (const auto& run : runs) std::erase(files, run->get_file());
   }
-  for (const auto& [number, directory_index] : run_files) {
-    VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::run, number));
-  }
+  for (const RunFile& file : files) VARVE_CO_RETURN_IF_ERROR(co_await remove_run_file(file));
   co_return Status();
 }
 
@@ -153,11 +170,14 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexWriter::write_run(uint32_t shard_in
                      .has_keyed_checksums = 1,
                      .filter_key_count = max_entry_count};
   IndexRunWriter writer(files_);
-  Status status = co_await writer.create(state_.cache, info);
+  const RunFile file{info.run_id, files_.select_run_directory(shard_index)};
+  Status status = co_await writer.create(state_.cache, info, file.directory_index);
   if (status.ok()) status = co_await source(writer);
   Result<std::shared_ptr<IndexRun>> run = status.ok() ? co_await writer.finish() : status;
   if (!run.ok() || *run == nullptr) {
-    VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::run, get_value(info.run_id)));
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_run_file(file));
+  } else {
+    unsynced_runs_.push_back(file);
   }
   co_return run;
 }
@@ -169,14 +189,18 @@ Task<Status> IndexWriter::save_manifest() {
   for (const IndexRuns& runs : state_.shards) {
     for (const auto& run : runs) manifest.runs.push_back(run->get_info());
   }
-  const std::vector<RunId> replaced_runs = obsolete_runs_;
+  const std::vector<RunFile> replaced_runs = obsolete_runs_, new_runs = unsynced_runs_;
   VARVE_CO_RETURN_IF_ERROR(co_await table_.save());
-  VARVE_CO_RETURN_IF_ERROR(co_await files_.sync_directory());
+  for (size_t index = 0; index < files_.get_directory_count(); ++index) {
+    if (std::ranges::count(new_runs, index, &RunFile::directory_index) == 0) continue;
+    VARVE_CO_RETURN_IF_ERROR(co_await files_.sync_directory(index));
+  }
+  for (const RunFile& file : new_runs) std::erase(unsynced_runs_, file);
   VARVE_CO_RETURN_IF_ERROR(
       co_await files_.save_envelope(FileKind::manifest, 0, encode_manifest(manifest)));
-  for (const RunId run_id : replaced_runs) {
-    VARVE_CO_RETURN_IF_ERROR(co_await files_.remove_file(FileKind::run, get_value(run_id)));
-    std::erase(obsolete_runs_, run_id);
+  for (const RunFile& file : replaced_runs) {
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_run_file(file));
+    std::erase(obsolete_runs_, file);
   }
   co_return Status();
 }
@@ -220,8 +244,8 @@ Task<Status> IndexWriter::flush_memtable() {
       continue;
     }
     for (const auto& new_run : new_runs) {
-      VARVE_CO_RETURN_IF_ERROR(
-          co_await files_.remove_file(FileKind::run, get_value(new_run->get_info().run_id)));
+      VARVE_CO_RETURN_IF_ERROR(co_await remove_run_file(new_run->get_file()));
+      std::erase(unsynced_runs_, new_run->get_file());
     }
     co_return run.status();
   }
@@ -275,7 +299,7 @@ Task<Status> IndexWriter::replace_runs(IndexRuns inputs, uint64_t max_entry_coun
   IndexRuns& runs = state_.shards[shard_index];
   for (const auto& input : std::exchange(inputs, {})) {
     std::erase(runs, input);
-    obsolete_runs_.push_back(input->get_info().run_id);
+    obsolete_runs_.push_back(input->get_file());
   }
   if (*output != nullptr) runs.push_back(*std::move(output));
   publish_change();

@@ -48,7 +48,10 @@ class IndexWriter {
   using RunSource = absl::FunctionRef<Task<Status>(IndexRunWriter&)>;
 
   Task<Status> load_runs(PackId first_unknown_pack);
-  Task<Status> remove_unused_runs();
+  // After the rollback of one device, several directories can have a file of the same id.
+  Task<Result<std::vector<RunFile>>> list_run_files();
+  Task<Status> remove_run_file(RunFile file);
+  Task<Status> remove_unused_runs(std::vector<RunFile> files);
   // Returns null if source adds no entry.
   Task<Result<std::shared_ptr<IndexRun>>> write_run(uint32_t shard_index, uint64_t max_entry_count,
                                                     RunSource source);
@@ -70,7 +73,8 @@ class IndexWriter {
   PackId first_unindexed_pack_{};
   PackId first_active_pack_{};  // The frozen memtable ends before it.
   size_t active_pack_count_ = 0;
-  std::vector<RunId> obsolete_runs_;  // Removed after the next manifest is durable.
+  std::vector<RunFile> obsolete_runs_;  // Removed after the next manifest is durable.
+  std::vector<RunFile> unsynced_runs_;  // Their directory entries may not be durable.
   IndexSize run_size_;
   Status flush_status_;
   Status merge_status_;

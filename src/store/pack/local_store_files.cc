@@ -157,10 +157,10 @@ Task<Status> StoreFiles::open() {
           ignore_full_device(co_await save_identity(index, space_.size(), first_pack_number_)));
     }
     if (index == 0 && !is_new) continue;
-    // Derived files are valid only in the first directory of an unchanged set.
-    for (const FileKind kind :
-         {FileKind::manifest, FileKind::table, FileKind::run, FileKind::reserve_file,
-          FileKind::marks, FileKind::pack_list, FileKind::pack_list_range}) {
+    // Derived files are valid only in an unchanged set, and except for runs in its first directory.
+    if (is_new) VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::run, index));
+    for (const FileKind kind : {FileKind::manifest, FileKind::table, FileKind::reserve_file,
+                                FileKind::marks, FileKind::pack_list, FileKind::pack_list_range}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
     if (!is_new || space_.size() == 1) continue;
@@ -403,6 +403,12 @@ SpaceUsage StoreFiles::get_total_space() const {
     total.available_bytes += usage.available_bytes;
   }
   return total;
+}
+
+size_t StoreFiles::select_run_directory(uint32_t shard_index) const {
+  const size_t index = shard_index % space_.size(), emptiest_index = get_emptiest_directory();
+  const bool has_space = space_[index].available_bytes > space_[emptiest_index].available_bytes / 2;
+  return has_space ? index : emptiest_index;
 }
 
 size_t StoreFiles::get_emptiest_directory() const {

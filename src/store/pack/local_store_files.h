@@ -64,6 +64,7 @@ class StoreFiles {
   // No new pack has a lower id.
   PackId get_first_pack_id() const { return static_cast<PackId>(first_pack_number_); }
   Task<Result<FileDirectories>> list_files(FileKind kind);
+  Task<Result<std::vector<uint64_t>>> list_directory(FileKind kind, size_t directory_index);
 
   Task<Result<std::unique_ptr<File>>> open_file(FileKind kind, uint64_t number,
                                                 size_t directory_index = 0);
@@ -97,11 +98,13 @@ class StoreFiles {
   // Accounts for a write until the next refresh_space.
   void consume_space(size_t directory_index, uint64_t size);
   SpaceUsage get_total_space() const;
+  size_t get_directory_count() const { return space_.size(); }
   size_t get_emptiest_directory() const;
+  // Gives each directory the same number of shards, unless it has much less space than another.
+  size_t select_run_directory(uint32_t shard_index) const;
 
  private:
   std::string get_path(FileKind kind, uint64_t number, size_t directory_index) const;
-  Task<Result<std::vector<uint64_t>>> list_directory(FileKind kind, size_t directory_index);
   Task<Status> remove_files(FileKind kind, size_t directory_index);
   Task<Result<Buffer>> read_file(std::string path, uint64_t max_size);
   // Returns StoreId{} unless all directories have the same identity.
