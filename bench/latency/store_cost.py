@@ -3,6 +3,7 @@ all nodes' stores per written 4 KiB block: in the first retention, and in the se
 run. The I/O threads also write the log, so their figure is an upper bound."""
 
 import argparse
+import re
 import tempfile
 from contextlib import suppress
 from functools import partial
@@ -18,7 +19,9 @@ from resilience.cluster_setup import add_comparison_arguments, create_cluster, g
 
 SAMPLE_INTERVAL_SECONDS = 0.5
 WARMUP_SECONDS = 5
-THREAD_NAME_PREFIXES = {"store_loop": ("varve-store",), "io_threads": ("blocking", "iou-wrk")}
+THREAD_NAME_PREFIXES = {"store_loop": ("varve-store\n",), "collection_loop": ("varve-store-gc",),
+                        "connection_loops": ("varve-store-io",),
+                        "io_threads": ("blocking", "iou-wrk")}
 
 
 class ThreadTimeReader:
@@ -37,6 +40,14 @@ class ThreadTimeReader:
         return {group: sum(time for name, time in self._threads.values()
                            if name.startswith(prefixes))
                 for group, prefixes in THREAD_NAME_PREFIXES.items()}
+
+
+def set_store_thread_count(cluster: Cluster, thread_count: int) -> None:
+    cluster.stop_members()
+    for path in cluster.directory.rglob("cluster.toml"):
+        path.write_text(re.sub(r"(?m)^(\[\[node\]\])$", rf"\1\nstore_threads = {thread_count}",
+                               path.read_text()))
+    cluster.start_members()
 
 
 def measure_store_cost(cluster: Cluster, arguments: argparse.Namespace, corpus: Path) -> Metrics:
@@ -80,6 +91,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--retention-seconds", type=int, default=120)
     parser.add_argument("--retention-count", type=int, default=10,
                         help="the run lasts for this many retentions; 1 omits the aged period")
+    parser.add_argument("--store-threads", type=int, help="of each node of --binary")
     parser.add_argument("--pid-file", type=Path, help="receives the node pids, for `perf -p`")
     arguments = parser.parse_args()
     if arguments.retention_seconds <= WARMUP_SECONDS:
@@ -97,5 +109,7 @@ def main() -> None:
             with (results.tolerate_failure("store", system_name),
                   create_cluster(arguments, "--retention", f"{arguments.retention_seconds}s",
                                  binary=binary) as cluster):
+                if arguments.store_threads and system_name == "varve":
+                    set_store_thread_count(cluster, arguments.store_threads)
                 results.add_run("store", system_name,
                                 measure_store_cost(cluster, arguments, corpus))

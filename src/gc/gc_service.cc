@@ -5,7 +5,6 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "gc/filter_exchange.h"
-#include "gc/mark_task.h"
 #include "gc/owner_lookup.h"
 #include "store/engine/saved_marks.h"
 #include "store/stripe/stripe_collector.h"
@@ -30,9 +29,6 @@ void count_incomplete_partitions(const store::SweepResult& sweep,
 
 namespace {
 
-// Reclaiming space is useful without a coordinator too.
-constexpr Duration reclaim_abandon_timeout = 24h;
-
 template <typename Request, typename Response>
 void register_method(rpc::RpcServer& server, rpc::Method method, GcService& service,
                      Task<Result<Response>> (GcService::*handler)(Request)) {
@@ -48,18 +44,23 @@ std::vector<Hash> parse_hashes(const GcLookup& lookup) {
 
 }  // namespace
 
+GcWorker::Services get_local_worker_services(meta::NodeContext context,
+                                             store::ObjectStore& cluster_store,
+                                             store::StoreNode& store_node) {
+  store::StripeNode& node = store_node.get_stripe_node();
+  return {context, cluster_store, node.placement, node.peers};
+}
+
 GcService::GcService(meta::NodeContext context, rpc::RpcServer& server,
-                     store::ObjectStore& cluster_store, store::StoreNode& store_node,
+                     store::StoreNode& store_node, GcWorker::Services worker_services,
                      GcOptions options)
     : context_(context),
-      cluster_store_(cluster_store),
       store_node_(store_node),
       local_store_(store_node.get_local_store()),
       options_(options),
       erasure_(server, store_node, options),
-      task_job_(options.poll_duration, options.abandon_timeout),
+      worker_(worker_services, options_),
       sweep_job_(options.poll_duration, reclaim_abandon_timeout),
-      stripe_job_(options.poll_duration, reclaim_abandon_timeout),
       compaction_job_(options.poll_duration, reclaim_abandon_timeout) {
   register_method(server, get_usage_method, *this, &GcService::get_usage);
   register_method(server, subscribe_method, *this, &GcService::subscribe_to_marks);
@@ -120,10 +121,8 @@ Task<Result<GcTaskResponse>> GcService::poll_task(GcTaskRequest request) {
                          takeover_revision_);
   }
   takeover_revision_ = request.takeover_revision();
-  const uint64_t job_id = request.attempt_id();
-  if (job_id != last_task_.attempt_id()) last_task_ = request;
-  co_return co_await task_job_.poll(
-      job_id, run_mark_task(context_, cluster_store_, options_, std::move(request)));
+  if (request.attempt_id() != last_task_.attempt_id()) last_task_ = request;
+  co_return co_await worker_.poll_task(std::move(request));
 }
 
 Task<Result<GcEmpty>> GcService::add_marks(GcMarkBatch batch) {
@@ -159,16 +158,17 @@ Task<Result<GcSweepResponse>> GcService::poll_sweep(GcJobRequest request) {
 }
 
 Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest request) {
-  uint64_t job_id = request.epoch();
-  for (const uint32_t id : request.replaced_node_ids()) job_id = store::mix_bits(job_id + id);
-  VARVE_CO_ASSIGN_OR_RETURN(GcStripeResponse response,
-                            co_await stripe_job_.poll(job_id, collect_stripes(request)));
-  if (!request.replaced_node_ids().empty()) co_return response;
-  if (stripe_progress_.epoch == GcEpoch{request.epoch()})
-    response.set_cursor(stripe_progress_.cursor);
-  if (sampled_epoch_ != GcEpoch{request.epoch()} || !local_store_.get_usage().is_nearly_full) {
+  GcWorker::StripeJob job{.request = request,
+                          .max_garbage_ratio = store::select_max_garbage_ratio(
+                              local_store_.get_usage(), request.is_thorough()),
+                          .erasure = erasure_.get_stripe_erasure(GcEpoch{request.epoch()})};
+  VARVE_CO_ASSIGN_OR_RETURN(GcWorker::StripeProgress progress,
+                            co_await worker_.poll_stripe_collection(std::move(job)));
+  if (auto& result = progress.erasure_result)
+    erasure_.record_stripe_result(result->epoch, std::move(result->unerased_ids));
+  GcStripeResponse& response = progress.response;
+  if (!progress.has_tried_all_groups || !local_store_.get_usage().is_nearly_full)
     co_return response;
-  }
   const store::TableVersion version = store_node_.get_stripe_node().placement.get_table()->version;
   const Result<meta::KeyValue> last_start = co_await context_.meta.get(store::last_start_key);
   const bool has_node_restarted =
@@ -268,59 +268,6 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   spdlog::info("gc sweep ended gc_epoch={} retained={} deleted={} duration_ms={}", epoch,
                result.retained_count, result.deleted_count,
                (context_.runtime.get_monotonic_time() - start_time) / 1ms);
-  co_return response;
-}
-
-Task<Result<GcStripeResponse>> GcService::collect_stripes(GcJobRequest request) {
-  store::StripeNode& node = store_node_.get_stripe_node();
-  const GcEpoch epoch{request.epoch()};
-  const double max_garbage_ratio =
-      store::select_max_garbage_ratio(local_store_.get_usage(), request.is_thorough());
-  const store::TableVersion version{static_cast<uint32_t>(request.table_version())};
-  const auto has_all_live_blocks = [&]() -> Task<bool> {
-    if (!request.has_all_live_blocks()) co_return false;
-    co_return (co_await is_store_unchanged(context_.meta, version)).value_or(false);
-  };
-  std::set<NodeId> replaced_ids;
-  for (const uint32_t id : request.replaced_node_ids()) replaced_ids.insert(NodeId{id});
-  const auto handle_cursor = [&](uint64_t cursor) {
-    if (replaced_ids.empty()) stripe_progress_ = {epoch, cursor};
-  };
-  const bool is_whole_share = replaced_ids.empty() && request.stripe_cursor() == 0;
-  Status lookup_status;
-  const auto find_live = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
-    const auto table = node.placement.get_table();
-    co_return co_await find_live_objects(context_, *table, epoch, std::move(hashes),
-                                         &lookup_status);
-  };
-  store::StripeCollector collector(
-      context_, node.placement, node.peers, cluster_store_,
-      {.epoch = epoch,
-       .find_live_blocks = find_live,
-       .max_garbage_ratio = max_garbage_ratio,
-       .erasure = is_whole_share ? erasure_.get_stripe_erasure(epoch) : std::nullopt,
-       .replaced_ids = replaced_ids,
-       .cursor = request.stripe_cursor(),
-       .handle_cursor = handle_cursor,
-       .handle_pass_end = [&] { sampled_epoch_ = epoch; },
-       .has_all_live_blocks = has_all_live_blocks});
-  const MonotonicTime start_time = context_.runtime.get_monotonic_time();
-  const Status status = co_await collector.collect_stripes();
-  lookup_status.Update(status);
-  if (!is_whole_share) lookup_status = absl::AbortedError("a collector has failed");
-  erasure_.record_stripe_result(
-      epoch, lookup_status.ok() ? Result<std::set<store::StripeId>>(collector.get_unerased_ids())
-                                : lookup_status);
-  const store::StripeCompactionResult& result = collector.get_result();
-  spdlog::info(
-      "gc stripe collection ended gc_epoch={} sampled_stripes={} dropped_stripes={} "
-      "used_stripes={} garbage_bytes={} copied_bytes={} duration_ms={} error={}",
-      epoch, collector.get_sampled_stripe_count(), result.dropped_stripe_count,
-      result.used_stripe_count, result.garbage_bytes, result.copied_bytes,
-      (context_.runtime.get_monotonic_time() - start_time) / 1ms, status);
-  GcStripeResponse response;
-  response.set_deleted_bytes(result.garbage_bytes);
-  response.set_error(std::string(status.message()));
   co_return response;
 }
 

@@ -3,6 +3,7 @@
 #include "gc/erasure_service.h"
 #include "gc/gc_options.h"
 #include "gc/gc_protocol.h"
+#include "gc/gc_worker.h"
 #include "gc/polled_job.h"
 #include "rpc/rpc_server.h"
 #include "store/node/store_node.h"
@@ -11,12 +12,12 @@ namespace varve::gc {
 
 // A store node's part in garbage collection: it runs the mark tasks that a coordinator assigns,
 // passes marks to its LocalStore, and sweeps and compacts that.
-// Thread: the event loop of store_node, to which all arguments belong. Destroy server first.
+// Thread: the event loop of store_node, to which context and server belong. Destroy server first.
 class GcService {
  public:
-  // server listens on NodeRecord::store_address. cluster_store reads from all nodes.
-  GcService(meta::NodeContext context, rpc::RpcServer& server, store::ObjectStore& cluster_store,
-            store::StoreNode& store_node, GcOptions options = {});
+  // server listens on NodeRecord::store_address. worker_services may belong to another loop.
+  GcService(meta::NodeContext context, rpc::RpcServer& server, store::StoreNode& store_node,
+            GcWorker::Services worker_services, GcOptions options = {});
 
  private:
   Task<Result<GcUsage>> get_usage(GcUsageRequest request);
@@ -34,30 +35,22 @@ class GcService {
 
   Task<std::vector<bool>> find_live_blocks(GcEpoch epoch, std::vector<Hash> hashes);
   Task<Result<GcSweepResponse>> sweep_store(GcJobRequest request);
-  Task<Result<GcStripeResponse>> collect_stripes(GcJobRequest request);
   Task<Result<GcCompactResponse>> compact_store();
 
   meta::NodeContext context_;
-  store::ObjectStore& cluster_store_;
   store::StoreNode& store_node_;
   store::LocalStore& local_store_;
   GcOptions options_;
   ErasureService erasure_;
   int64_t takeover_revision_ = 0;  // Of the newest coordinator that has assigned a task.
   GcTaskRequest last_task_;
-  PolledJob<GcTaskResponse> task_job_;
+  GcWorker worker_;
   PolledJob<GcSweepResponse> sweep_job_;
   // The last check of all locators.
   struct {
     GcEpoch epoch{};
     uint64_t initial_inconclusive_count = 0;
   } locator_check_;
-  PolledJob<GcStripeResponse> stripe_job_;
-  struct {
-    GcEpoch epoch{};
-    uint64_t cursor = 0;
-  } stripe_progress_;
-  GcEpoch sampled_epoch_{};  // The last in which the collector has tried all its groups.
   PolledJob<GcCompactResponse> compaction_job_;
   uint64_t compaction_epoch_ = 0;
   struct {
@@ -65,5 +58,10 @@ class GcService {
     uint64_t initial_reclaimed_bytes = 0;
   } thorough_sweep_;
 };
+
+// Returns the services of a worker on the loop of store_node.
+GcWorker::Services get_local_worker_services(meta::NodeContext context,
+                                             store::ObjectStore& cluster_store,
+                                             store::StoreNode& store_node);
 
 }  // namespace varve::gc

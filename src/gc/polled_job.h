@@ -5,6 +5,9 @@
 
 namespace varve::gc {
 
+// Reclaiming space is useful without a coordinator too.
+inline constexpr Duration reclaim_abandon_timeout = 24h;
+
 // Runs at most one long task for a remote caller, which repeats its request until the Response has
 // is_finished. Short requests let the caller notice a dead node, and the node a dead caller.
 // Thread: one event loop.

@@ -41,6 +41,10 @@ Status validate_node_config(const NodeConfig& node) {
   if (directories.contains(node.log_device_directory / "")) {
     return make_node_error("'log_directory' must not be one of 'data_directories'");
   }
+  if (node.store_thread_count > max_store_thread_count) {
+    return make_node_error(fmt::format("store_threads={} exceeds {}", node.store_thread_count,
+                                       max_store_thread_count));
+  }
   if (node.server_thread_count > max_server_thread_count) {
     return make_node_error(
         fmt::format("threads={} exceeds {}", node.server_thread_count, max_server_thread_count));

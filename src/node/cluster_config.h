@@ -15,6 +15,7 @@ namespace varve::node {
 inline constexpr const char* config_file_name = "cluster.toml";
 inline constexpr uint16_t default_node_port = 10809;
 inline constexpr uint32_t max_server_thread_count = 256;
+inline constexpr uint32_t max_store_thread_count = 16;
 
 // The offset of each service's port from NodeConfig::port.
 enum class Service : uint16_t { nbd, control, server, log, store, metrics, api };
@@ -29,6 +30,7 @@ struct NodeConfig {
   std::vector<Path> data_directories;
   Path log_device_directory;         // Empty puts the log into the first data directory.
   uint32_t server_thread_count = 0;  // Zero derives it from the number of processors.
+  uint32_t store_thread_count = 0;   // Likewise.
   uint64_t capacity_bytes = 0;       // Zero is the size of the file systems.
 
   std::string get_address(Service service) const;

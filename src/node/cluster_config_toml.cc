@@ -55,6 +55,7 @@ void visit_node_keys(NodeConfig& node, auto& visitor) {
   visitor.visit_key("data_directories", node.data_directories);
   visitor.visit_key("log_directory", node.log_device_directory);
   visitor.visit_key("threads", node.server_thread_count);
+  visitor.visit_key("store_threads", node.store_thread_count);
   visitor.visit_key("capacity", SizeField{node.capacity_bytes});
 }
 

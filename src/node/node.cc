@@ -54,6 +54,8 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
       control_loop_(environment_.control_runtime) {
   if (!options_.record.log_address().empty()) log_loop_.emplace(*environment_.log_runtime);
   if (!options_.record.store_address().empty()) store_loop_.emplace(*environment_.store_runtime);
+  if (store_loop_ && environment_.collection_runtime != nullptr)
+    collection_loop_.emplace(*environment_.collection_runtime);
   if (!options_.record.server_address().empty()) {
     admin_loop_.emplace(environment_.admin_runtime != nullptr ? *environment_.admin_runtime
                                                               : environment_.control_runtime);
@@ -99,6 +101,11 @@ Node::~Node() {
     store_loop_->cancel_tasks();
     store_loop_->destroy_object(gc_service_);
     store_loop_->destroy_object(store_node_);
+  }
+  if (collection_loop_) {
+    collection_loop_->cancel_tasks();
+    collection_loop_->destroy_object(collection_peers_);
+    collection_loop_->destroy_object(collection_placement_);
   }
   if (log_loop_) {
     log_loop_->cancel_tasks();
@@ -274,14 +281,31 @@ Task<Status> Node::start_store_role() {
   options.local_store.scheduler.get_last_append_time = [this] { return last_append_time_.load(); };
   VARVE_CO_ASSIGN_OR_RETURN(store_node_,
                             co_await store::StoreNode::open(context, server, std::move(options)));
-  store::StoreClientOptions client_options = options_.store_client;
-  client_options.read_priority = Priority::marking;
-  store::StoreClient& store =
-      store_loop_->create_store_client(context, object_cache_, client_options);
-  store.open_connections();
-  gc_service_.emplace(context, server, store, *store_node_, options_.control.gc);
+  const gc::GcWorker::Services worker_services =
+      collection_loop_ ? co_await collection_loop_->call([this] { return open_collection_loop(); })
+                       : gc::get_local_worker_services(
+                             context, open_collection_client(*store_loop_, context), *store_node_);
+  gc_service_.emplace(context, server, *store_node_, worker_services, options_.control.gc);
+  server.add_connection_loops(environment_.store_connection_runtimes);
   co_return co_await start_listener(
       server, options_.get_listening_address(options_.record.store_address()));
+}
+
+Task<gc::GcWorker::Services> Node::open_collection_loop() {
+  const meta::NodeContext context = co_await open_loop(*collection_loop_);
+  store::PlacementView& placement = collection_placement_.emplace(context.meta);
+  co_return gc::GcWorker::Services{
+      context, open_collection_client(*collection_loop_, context), placement,
+      collection_peers_.emplace(context, placement, options_.store.peers)};
+}
+
+store::StoreClient& Node::open_collection_client(NodeLoop& loop, meta::NodeContext context) {
+  context.rpc.add_local_server(options_.record.store_address(), store_loop_->get_rpc_server());
+  store::StoreClientOptions options = options_.store_client;
+  options.read_priority = Priority::marking;
+  store::StoreClient& store = loop.create_store_client(context, object_cache_, options);
+  store.open_connections();
+  return store;
 }
 
 // The client delegates its puts to upload_loop, unless that is null.

@@ -49,6 +49,8 @@ class Node {
   Task<> fail_after(Task<Status> task);
   Task<Status> start_log_role();
   Task<Status> start_store_role();
+  Task<gc::GcWorker::Services> open_collection_loop();
+  store::StoreClient& open_collection_client(NodeLoop& loop, meta::NodeContext context);
   Task<Status> start_server_role();
   Task<Status> open_admin_loop();
   void start_control_plane();
@@ -89,11 +91,14 @@ class Node {
   std::optional<NodeLoop> log_loop_;
   std::optional<NodeLoop> store_loop_;
   std::optional<NodeLoop> admin_loop_;
+  std::optional<NodeLoop> collection_loop_;
   std::deque<NodeLoop> upload_loops_;
   std::deque<NodeLoop> server_loops_;
 
   std::unique_ptr<log::LogNode> log_node_;
   std::unique_ptr<store::StoreNode> store_node_;
+  std::optional<store::PlacementView> collection_placement_;
+  std::optional<store::StorePeers> collection_peers_;
   std::optional<gc::GcService> gc_service_;
   std::optional<disk::DiskService> disk_service_;
   std::optional<nbd::NbdServer> nbd_server_;

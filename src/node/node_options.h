@@ -59,8 +59,12 @@ using MetaStoreFactory = std::function<std::unique_ptr<meta::MetaStore>()>;
 // What a node takes from its process. Everything here outlives the Node. Roles may share a loop.
 struct NodeEnvironment {
   Runtime& control_runtime;
-  Runtime* log_runtime = nullptr;         // Required for the log role.
-  Runtime* store_runtime = nullptr;       // Required for the store role.
+  Runtime* log_runtime = nullptr;    // Required for the log role.
+  Runtime* store_runtime = nullptr;  // Required for the store role.
+  // Both are optional, and relieve store_runtime: of mark tasks and the collection of stripes, and
+  // while it is busy, of its connections.
+  Runtime* collection_runtime = nullptr;
+  std::vector<Runtime*> store_connection_runtimes;
   std::vector<Runtime*> server_runtimes;  // At least one for the server role.
   // At least one for the server role. They send the puts of the server threads.
   std::vector<Runtime*> upload_runtimes;

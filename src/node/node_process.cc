@@ -34,13 +34,22 @@ constexpr Duration peer_ping_timeout = 2s;
 constexpr uint64_t rusage_block_size = 512;
 constexpr uint32_t server_threads_per_upload_thread = 4;
 
-// Every role has loops of its own, and the nodes of a local cluster share the processors.
-uint32_t choose_server_thread_count(const ClusterConfig& config, const NodeConfig& node) {
-  if (node.server_thread_count != 0) return node.server_thread_count;
+// The nodes of a local cluster share the processors.
+size_t count_processors(const ClusterConfig& config) {
   cpu_set_t processors;
   sched_getaffinity(0, sizeof(processors), &processors);
-  const size_t sharing_count = config.is_local() ? config.nodes.size() : 1;
-  return std::clamp<size_t>(CPU_COUNT(&processors) / sharing_count / 2, 1, 16);
+  return CPU_COUNT(&processors) / (config.is_local() ? config.nodes.size() : 1);
+}
+
+// Every role has loops of its own.
+uint32_t choose_server_thread_count(const ClusterConfig& config, const NodeConfig& node) {
+  if (node.server_thread_count != 0) return node.server_thread_count;
+  return std::clamp<size_t>(count_processors(config) / 2, 1, 16);
+}
+
+uint32_t choose_store_thread_count(const ClusterConfig& config, const NodeConfig& node) {
+  if (node.store_thread_count != 0) return node.store_thread_count;
+  return std::clamp<size_t>(count_processors(config) / 4, 1, 4);
 }
 
 // Debian maps a host's own name to 127.0.1.1, whereas other hosts resolve it to an interface.
@@ -360,6 +369,14 @@ class NodeProcess {
     }
     if (node_.has_role("store")) {
       VARVE_ASSIGN_OR_RETURN(environment.store_runtime, start_loop("varve-store"));
+      const uint32_t count = choose_store_thread_count(config_, node_);
+      if (count > 1) {
+        VARVE_ASSIGN_OR_RETURN(environment.collection_runtime, start_loop("varve-store-gc"));
+      }
+      for (uint32_t index = 2; index < count; ++index) {
+        VARVE_ASSIGN_OR_RETURN(environment.store_connection_runtimes.emplace_back(),
+                               start_loop("varve-store-io"));
+      }
     }
     const uint32_t count =
         node_.has_role("server") ? choose_server_thread_count(config_, node_) : 0;

@@ -44,7 +44,8 @@ Task<Status> DiskCluster::start_roles(SimulatedNode& node) {
   store::StoreNode& store_node = node.adopt_object(std::move(opened));
   auto& store = node.create_object<DelayedStoreClient>(
       context, node.create_object<store::ObjectCache>(cache_bytes_));
-  node.create_object<gc::GcService>(context, server, store, store_node);
+  node.create_object<gc::GcService>(context, server, store_node,
+                                    gc::get_local_worker_services(context, store, store_node));
 
   const size_t node_index = get_value(node.get_id()) - 1;
   stores_[node_index] = &store;

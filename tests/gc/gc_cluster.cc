@@ -24,8 +24,9 @@ store::StoreClusterOptions get_store_options(uint64_t seed, const GcOptions& gc_
           .add_services = [gc_options](SimulatedNode& node, store::StoreNode& store_node) {
             auto& cache = node.create_object<store::ObjectCache>(mebibyte);
             auto& client = node.create_object<store::StoreClient>(node.get_context(), cache);
-            node.create_object<GcService>(node.get_context(), node.get_rpc_server(), client,
-                                          store_node, gc_options);
+            node.create_object<GcService>(
+                node.get_context(), node.get_rpc_server(), store_node,
+                get_local_worker_services(node.get_context(), client, store_node), gc_options);
           }};
 }
 

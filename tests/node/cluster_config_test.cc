@@ -88,6 +88,7 @@ TEST(ClusterConfigTest, NamesTheCauseOfEachError) {
       {"/mnt/nvme0", "$HOME/data", "not expanded in path '$HOME/data'"},
       {"../data é", "/mnt/nvme0/", "distinct directories"},
       {"capacity = 1000", "log_directory = \"/mnt/nvme0/\"", "must not be one of"},
+      {"capacity = 1000", "store_threads = 17", "store_threads=17 exceeds 16"},
       {"fd00::1", "0.0.0.0", "host='0.0.0.0'"},
       {"credentials_directory = \"credentials\"", "", "'plaintext = true'"},
       {"https:", "http:", "must start with https://"},

@@ -134,6 +134,10 @@ void NodeCluster::start_node_if_stopped(simulator::Host& host) {
   for (size_t count = get_random().draw_one_of({1, 1, 2}); count > 0; --count) {
     environment.server_runtimes.push_back(&host.add_runtime());
   }
+  if (get_random().draw_bool(0.5)) {
+    environment.collection_runtime = &host.add_runtime();
+    environment.store_connection_runtimes = {&host.add_runtime(), &host.add_runtime()};
+  }
   environment.log_runtime = environment.server_runtimes.front();
   auto& node =
       host.create_object<node::Node>(control_runtime, std::move(options), std::move(environment));
