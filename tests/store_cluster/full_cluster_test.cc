@@ -131,7 +131,7 @@ TEST(FullClusterTest, CompactionAndExpiryEachHaveAReserveOfTheirOwn) {
 
 TEST(FullClusterTest, CancelledDrainFreesTheSurplusCopies) {
   StoreCluster cluster(make_small_options());
-  const auto blocks = fill_to_ratio(cluster, 0.66);
+  const auto blocks = fill_to_ratio(cluster, 0.63);
   set_draining(cluster, NodeId{6}, true);
   cluster.run_for(1min);
   put_until_three_nodes_are_full(cluster);
@@ -144,7 +144,7 @@ TEST(FullClusterTest, CancelledDrainFreesTheSurplusCopies) {
 
 TEST(FullClusterTest, ReturnOfALostNodeFreesTheSurplusCopies) {
   StoreCluster cluster(make_small_options());
-  const auto blocks = fill_to_ratio(cluster, 0.66);
+  const auto blocks = fill_to_ratio(cluster, 0.63);
   cluster.get_store_host(NodeId{6}).kill();
   cluster.set_node_state(NodeId{6}, meta::NODE_STATE_LOST);
   cluster.run_for(1min);
@@ -270,7 +270,9 @@ TEST(FullClusterTest, NarrowingThatFitsIsCompleted) {
 TEST(FullClusterTest, RepairThatDoesNotFitLeavesSpaceForClients) {
   expect_rule_is_necessary("store.repair_leaves_client_space", "clients lack space", [] {
     StoreCluster cluster(make_small_options());
-    const auto blocks = fill_to_ratio(cluster, 0.7);
+    const auto blocks = fill_to_ratio(cluster, 0.64);
+    for (const StoreUsage& usage : list_usage(cluster))
+      EXPECT_GT(usage.headroom_bytes, compute_repair_floor(node_capacity_bytes));
     lose_node(cluster, NodeId{6});
     cluster.run_for(3min);
     VARVE_RETURN_IF_ERROR(check_client_space(cluster, compute_repair_floor(node_capacity_bytes)));

@@ -24,11 +24,11 @@ bool acknowledges_copies(rpc::Method method) {
 }  // namespace
 
 Status check_space_for_repair(const LocalStore& store, const meta::Membership& membership,
-                              Priority priority) {
+                              Priority priority, uint64_t byte_count) {
   if (priority != Priority::repair) return {};
   const StoreUsage usage = store.get_usage();
   const bool needs_client_space =
-      usage.headroom_bytes <= compute_repair_floor(usage.capacity_bytes) &&
+      usage.headroom_bytes <= compute_repair_floor(usage.capacity_bytes) + byte_count &&
       has_departing_store_nodes(membership) && is_rule_enforced("store.repair_leaves_client_space");
   if (!usage.is_full && !needs_client_space) return {};
   return absl::ResourceExhaustedError("a store node is too full for repair");
@@ -108,9 +108,9 @@ Task<Result<BufferChain>> StoreService::handle_request(rpc::Method method,
 
 Task<Result<BufferChain>> StoreService::put_objects(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<EncodedObject> objects, parse_object_list(request.payload));
+  VARVE_CO_RETURN_IF_ERROR(check_space_for_repair(store_, context_.membership,
+                                                  request.header.priority, request.payload.size()));
   request.payload = {};  // LocalStore::put releases the last references before it waits.
-  VARVE_CO_RETURN_IF_ERROR(
-      check_space_for_repair(store_, context_.membership, request.header.priority));
   const std::vector<Hash> hashes = collect_hashes(objects);
   VARVE_CO_ASSIGN_OR_RETURN(const WriteNumber number, co_await begin_write(request, hashes));
   const absl::Cleanup write_guard = [&] { end_write(number); };

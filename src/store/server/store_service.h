@@ -10,9 +10,9 @@
 namespace varve::store {
 
 // Refuses repair on a full node, whose reserves are for folding acknowledged writes, and below
-// compute_repair_floor while the node takes over the share of another.
+// compute_repair_floor, after byte_count more, while the node takes over the share of another.
 Status check_space_for_repair(const LocalStore& store, const meta::Membership& membership,
-                              Priority priority);
+                              Priority priority, uint64_t byte_count = 0);
 
 // Serves puts, probes and gets from a LocalStore. Puts and probes are both writes here, because
 // either acknowledges a copy.
