@@ -66,6 +66,13 @@ class GcRestartTest : public testing::TestWithParam<uint64_t>, public GcCluster 
     return Duration(summary.end_time_ns() - summary.start_time_ns());
   }
 
+  // A cycle ends while its compaction runs, which can free two fifths of the stored bytes. The next
+  // cycle starts after min_interval.
+  uint64_t read_bytes_after_compaction() {
+    run_for(900ms);
+    return read_status().stored_bytes;
+  }
+
   // Stored bytes rise and fall by over 25% within a cycle, so one sample per cycle has no peak.
   Task<> sample_stored_bytes() {
     for (; !is_stopping; co_await sleep_for(1s)) {
@@ -89,13 +96,13 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   start_controller();
   measure_cycle(0, {});
   const Duration baseline_duration = measure_cycle(0, {});
-  const uint64_t baseline_bytes = read_status().stored_bytes;
+  const uint64_t baseline_bytes = read_bytes_after_compaction();
   get_client_node().get_runtime().spawn(sample_stored_bytes());
   for (int cycle_index = 0; cycle_index < 8; ++cycle_index) {
     half_index = cycle_index / 4;
     EXPECT_LT(measure_cycle(4, baseline_duration / 5) / 1ms, 2 * baseline_duration / 1ms);
     EXPECT_GE(read_record().last_summary().swept_node_count(), 4);
-    const uint64_t stored_bytes = read_status().stored_bytes;
+    const uint64_t stored_bytes = read_bytes_after_compaction();
     EXPECT_LT(stored_bytes, baseline_bytes * 3 / 2) << "cycle_index=" << cycle_index;
   }
   EXPECT_LT(peak_bytes[1], peak_bytes[0] * 5 / 4);
