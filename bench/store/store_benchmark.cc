@@ -32,7 +32,7 @@ struct LoopServices {
         server(runtime, nullptr),
         clock(id, runtime, meta, rpc, membership, server),
         health(runtime),
-        context{id, runtime, meta, rpc, membership, clock, health} {}
+        context{id, runtime, meta, rpc, membership, clock, health, seal_tokens} {}
 
   Runtime& runtime = Runtime::get_current();
   meta::EtcdStore meta;
@@ -41,6 +41,8 @@ struct LoopServices {
   rpc::RpcServer server;
   meta::SynchronizedClock clock;
   health::PeerHealth health;
+  std::atomic<meta::SealToken> seal_token{};
+  meta::SealTokens seal_tokens{seal_token};
   meta::NodeContext context;
 };
 

@@ -26,6 +26,13 @@ AppendOutcome parse_outcome(const Result<Buffer>& response) {
                                                                     : AppendOutcome::failed;
 }
 
+// Returns zero for the response of an older release.
+meta::SealToken parse_seal_token(ByteSpan response) {
+  ByteReader reader(response);
+  reader.read<AppendOutcome>();
+  return reader.read<meta::SealToken>();
+}
+
 bool renews_lease(const Result<Buffer>& response) {
   const AppendOutcome outcome = parse_outcome(response);
   return outcome == AppendOutcome::accepted || (outcome == AppendOutcome::full && response.ok());
@@ -539,8 +546,7 @@ bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>&
   const AppendOutcome outcome = parse_outcome(response);
   MemberState& member = members_[member_index];
   if (renews_lease(response)) {
-    if (may_acknowledge(context_.runtime.get_monotonic_time()))
-      confirmer_.record_acceptance(member_index, stamp.last_read_number);
+    confirmer_.record_acceptance(member_index, stamp.last_read_number, parse_seal_token(*response));
     member.renewal_time = std::max(member.renewal_time, stamp.send_time);
     const MonotonicTime renewal_time = members_.get_renewal_time();
     if (renewal_time + lease_period_ > lease_expiry_time_) {

@@ -130,7 +130,7 @@ class BatchReplicator {
                                     const BufferChain& batch, Duration timeout);
   Task<Result<Buffer>> send_batch(size_t member_index, const InFlightBatch& batch);
   RequestStamp make_stamp(MonotonicTime now) const {
-    return {now, confirmer_.get_last_read_number()};
+    return {now, context_.seal_tokens.get_last_read_number()};
   }
   // Updates the lease, the confirmed reads and the member's health. Returns whether the request was
   // accepted.
@@ -172,8 +172,13 @@ class BatchReplicator {
       get_counter("varve_log_batches_total", "Batches sent by stream writers.");
   prometheus::Counter& hedge_metric_ =
       get_counter("varve_log_hedges_total", "Appends that exceeded their hedge timeout.");
-  QuorumConfirmer confirmer_{context_.runtime, members_, options_.min_hedge_delay,
-                             std::bind_front(&BatchReplicator::send_confirmation, this)};
+  QuorumConfirmer confirmer_{
+      context_.runtime,
+      context_.seal_tokens,
+      members_,
+      options_.min_hedge_delay,
+      std::bind_front(&BatchReplicator::send_confirmation, this),
+      [this] { return may_acknowledge(context_.runtime.get_monotonic_time()); }};
   TaskGroup requests_;  // To the current segment.
   TaskGroup tick_task_;
   TaskGroup tasks_;

@@ -10,8 +10,11 @@ namespace {
 
 constexpr uint64_t min_capacity_bytes = 256 * kibibyte;
 
-BufferChain encode_outcome(AppendOutcome outcome) {
-  return {Buffer::copy_from(get_object_bytes(outcome))};
+BufferChain encode_outcome(AppendOutcome outcome, meta::SealToken token) {
+  BufferChain response;
+  const Buffer& bytes = response.emplace_back(Buffer::allocate(sizeof(outcome) + sizeof(token)));
+  copy_bytes(get_object_bytes(token), copy_bytes(get_object_bytes(outcome), bytes.data()));
+  return response;
 }
 
 Status verify_received_batch(ByteSpan batch, StreamId stream_id) {
@@ -37,6 +40,7 @@ Task<Result<std::unique_ptr<LogNode>>> LogNode::open(meta::NodeContext context,
   }
   std::unique_ptr<LogNode> node(new LogNode(context, std::move(options)));
   VARVE_CO_RETURN_IF_ERROR(co_await node->start());
+  context.seal_tokens.replace_own_token(context.runtime.get_random());
   node->register_handlers(server);
   co_return node;
 }
@@ -205,6 +209,8 @@ Task<Result<std::shared_ptr<IndexedStream>>> LogNode::seal_stream(RecoveryTarget
   const std::shared_ptr<IndexedStream> stream = streams_.get_stream(StreamId{target.stream_id()});
   if (target.is_handover()) co_return stream;
   stream->is_sealed = true;
+  if (is_rule_enforced("log.seal_replaces_token"))
+    context_.seal_tokens.replace_own_token(context_.runtime.get_random());
   // A batch that was accepted before the seal is still acknowledged, so the reply must include it.
   while (stream->pending_write_count > 0 && is_rule_enforced("log.sync_before_seal_reply")) {
     co_await stream->is_write_finished.wait();
@@ -243,10 +249,11 @@ Task<Result<BufferChain>> LogNode::handle_append(AppendHeader header, BufferChai
   VARVE_CO_RETURN_IF_ERROR(check_request(header.node_id));
   const std::shared_ptr<IndexedStream> stream = streams_.get_stream(header.stream_id);
   const AppendOutcome outcome = admit_append(header, *stream);
+  const meta::SealToken token = context_.seal_tokens.get_own_token();
   if (outcome == AppendOutcome::accepted && !batch.empty()) {
     VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, std::move(batch), is_periodic));
   }
-  co_return encode_outcome(outcome);
+  co_return encode_outcome(outcome, token);
 }
 
 Task<Result<LogProbeResponse>> LogNode::handle_probe(LogProbeRequest request) {

@@ -8,7 +8,8 @@
 
 namespace varve::log {
 
-// An AppendHeader and a batch, or an AppendHeader alone as a heartbeat. Returns an AppendOutcome.
+// An AppendHeader and a batch, or an AppendHeader alone as a heartbeat. Returns an AppendOutcome
+// and, unless the node runs an older release, the meta::SealToken at the time of that decision.
 inline constexpr rpc::Method append_method{0x0201};
 inline constexpr rpc::Method probe_log_node_method{0x0202};
 inline constexpr rpc::Method seal_method{0x0203};

@@ -1,29 +1,34 @@
 #include "log/quorum_confirmer.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "base/safety_rule.h"
 
 namespace varve::log {
 
-QuorumConfirmer::QuorumConfirmer(Runtime& runtime, const SegmentMembers& members,
-                                 Duration hedge_delay, HeartbeatSender send_heartbeat)
+QuorumConfirmer::QuorumConfirmer(Runtime& runtime, meta::SealTokens& tokens,
+                                 const SegmentMembers& members, Duration hedge_delay,
+                                 HeartbeatSender send_heartbeat, std::function<bool()> may_confirm)
     : runtime_(runtime),
+      tokens_(tokens),
       members_(members),
       hedge_delay_(hedge_delay),
-      send_heartbeat_(std::move(send_heartbeat)) {
+      send_heartbeat_(std::move(send_heartbeat)),
+      may_confirm_(std::move(may_confirm)) {
   tasks_.spawn(run_rounds());
 }
 
 PendingConfirmation QuorumConfirmer::request_confirmation(MonotonicTime batch_reply_time) {
-  const MonotonicTime now = runtime_.get_monotonic_time();
-  last_read_number_ = get_next(last_read_number_);
-  if (schedule_.should_start_round(now, batch_reply_time)) request_round(last_read_number_);
-  return {last_read_number_, now};
+  const PendingConfirmation request{tokens_.record_read(), runtime_.get_monotonic_time()};
+  if (schedule_.should_start_round(request.arrival_time, batch_reply_time)) {
+    scheduled_through_ = request.read_number;
+    may_need_round_.notify_all();
+  }
+  return request;
 }
 
 bool QuorumConfirmer::try_confirm(PendingConfirmation request) {
+  if (request.read_number > confirmed_through_) collect_store_responses();
   if (request.read_number > confirmed_through_) return false;
   schedule_.record_read_duration(runtime_.get_monotonic_time() - request.arrival_time);
   return true;
@@ -31,32 +36,33 @@ bool QuorumConfirmer::try_confirm(PendingConfirmation request) {
 
 Task<bool> QuorumConfirmer::wait_until_confirmed(PendingConfirmation request,
                                                  MonotonicTime deadline) {
+  if (try_confirm(request)) co_return true;
   schedule_.record_read_duration(runtime_.get_monotonic_time() - request.arrival_time);
-  request_round(request.read_number);
+  awaited_through_ = std::max(awaited_through_, request.read_number);
+  may_need_round_.notify_all();
   while (request.read_number > confirmed_through_ && !is_stopped_ &&
          co_await has_result_.wait_until(deadline)) {
   }
   co_return request.read_number <= confirmed_through_;
 }
 
-void QuorumConfirmer::record_acceptance(size_t member_index, ReadNumber last_read_number) {
+void QuorumConfirmer::record_acceptance(size_t member_index, ReadNumber read_number,
+                                        meta::SealToken token) {
   if (!is_rule_enforced("log.confirmation_needs_later_request"))
-    last_read_number = last_read_number_;
-  ReadNumber& accepted_through = progress_[member_index].accepted_through;
-  if (last_read_number <= accepted_through || is_stopped_) return;
-  accepted_through = last_read_number;
-  std::array<ReadNumber, max_member_count> numbers{};
-  std::ranges::transform(progress_, numbers.begin(), &MemberProgress::accepted_through);
-  std::ranges::sort(numbers, std::greater());
-  if (numbers[write_quorum - 1] <= confirmed_through_) return;
-  confirmed_through_ = numbers[write_quorum - 1];
-  has_result_.notify_all();
+    read_number = tokens_.get_last_read_number();
+  MemberProgress& progress = progress_[member_index];
+  progress.token = token;
+  if (read_number <= progress.unsealed_through || !may_confirm_()) return;
+  progress.unsealed_through = read_number;
+  update_confirmed_reads();
 }
 
 void QuorumConfirmer::reset_members() {
+  const bool was_round_running = is_round_running();
   heartbeats_.cancel_all();
   progress_ = {};
-  if (is_round_running()) send_to_best_members();
+  round_member_count_ = 0;
+  if (was_round_running) start_round();
 }
 
 void QuorumConfirmer::stop() {
@@ -64,39 +70,87 @@ void QuorumConfirmer::stop() {
   has_result_.notify_all();
 }
 
-void QuorumConfirmer::request_round(ReadNumber read_number) {
-  urgent_through_ = std::max(urgent_through_, read_number);
-  if (urgent_through_ > confirmed_through_) has_urgent_read_.notify_all();
+std::optional<meta::SealTokens::Peer> QuorumConfirmer::find_store_peer(size_t member_index) const {
+  const meta::SealToken token = progress_[member_index].token;
+  const meta::SealTokens::Peer peer = tokens_.get_peer(members_.get_node_id(member_index));
+  if (token == meta::SealToken{} || peer.token != token) return std::nullopt;
+  return peer;
+}
+
+void QuorumConfirmer::collect_store_responses() {
+  if (!may_confirm_()) return;
+  for (size_t index = 0; index < members_.size(); ++index) {
+    ReadNumber& read_number = progress_[index].unsealed_through;
+    if (const auto peer = find_store_peer(index))
+      read_number = std::max(read_number, peer->answered_through);
+  }
+  update_confirmed_reads();
+}
+
+void QuorumConfirmer::update_confirmed_reads() {
+  if (is_stopped_) return;
+  std::array<ReadNumber, max_member_count> numbers{};
+  std::ranges::transform(progress_, numbers.begin(), &MemberProgress::unsealed_through);
+  std::ranges::sort(numbers, std::greater());
+  if (numbers[write_quorum - 1] > confirmed_through_) {
+    confirmed_through_ = numbers[write_quorum - 1];
+    has_result_.notify_all();
+  }
+  if (!is_round_running()) has_acceptance_.notify_all();
+}
+
+bool QuorumConfirmer::is_read_waiting() const { return awaited_through_ > confirmed_through_; }
+
+bool QuorumConfirmer::needs_round() const {
+  return is_read_waiting() || scheduled_through_ > std::max(confirmed_through_, round_read_number_);
+}
+
+bool QuorumConfirmer::is_round_running() const {
+  const size_t member_count = std::ranges::count_if(progress_, [this](const auto& progress) {
+    return progress.unsealed_through >= round_read_number_;
+  });
+  return member_count < round_member_count_ && !is_stopped_;
 }
 
 Task<> QuorumConfirmer::run_rounds() {
   while (!is_stopped_) {
-    while (urgent_through_ <= confirmed_through_) co_await has_urgent_read_.wait();
-    co_await runtime_.wait_for_end_of_iteration();
-    if (urgent_through_ <= confirmed_through_) continue;
+    while (!needs_round()) co_await may_need_round_.wait();
+    // The first store requests of a read leave at the end of the iteration in which it arrived.
+    co_await (is_read_waiting() ? runtime_.wait_for_end_of_iteration()
+                                : runtime_.wait_for_next_iteration());
+    collect_store_responses();
+    if (!needs_round() || is_stopped_) continue;
     const MonotonicTime start_time = runtime_.get_monotonic_time();
-    round_read_number_ = last_read_number_;
-    schedule_.record_round_start();
-    round_metric_.Increment();
-    send_to_best_members();
-    for (MonotonicTime hedge_time = start_time + hedge_delay_;
-         is_round_running() && !is_stopped_;) {
-      if (co_await has_result_.wait_until(hedge_time)) continue;
-      send_to_remaining_members();
-      hedge_time = runtime_.get_monotonic_time() + hedge_delay_;
+    start_round();
+    while (is_round_running()) {
+      if (!co_await has_acceptance_.wait_for(hedge_delay_)) send_to_remaining_members();
     }
     schedule_.record_round_duration(runtime_.get_monotonic_time() - start_time);
   }
 }
 
-void QuorumConfirmer::send_to_best_members() {
-  SegmentMembers::Indexes indexes(members_.size());
-  std::iota(indexes.begin(), indexes.end(), 0);
-  std::ranges::sort(indexes, {}, [&](size_t index) {
+// The store's response may be slow, so a read that has its data relies on heartbeats alone.
+void QuorumConfirmer::start_round() {
+  round_read_number_ = is_read_waiting() ? awaited_through_ : scheduled_through_;
+  SegmentMembers::Indexes candidates;
+  size_t missing_count = round_member_count_ = write_quorum;
+  for (size_t index = 0; index < members_.size() && missing_count > 0; ++index) {
+    const auto peer = is_read_waiting() ? std::nullopt : find_store_peer(index);
+    if (progress_[index].unsealed_through >= round_read_number_) {
+      --missing_count;
+    } else if (peer && peer->requested_through >= round_read_number_) {
+      --missing_count;
+      --round_member_count_;
+    } else {
+      candidates.push_back(index);
+    }
+  }
+  if (!is_read_waiting() || missing_count == write_quorum) schedule_.record_round_start();
+  std::ranges::sort(candidates, {}, [&](size_t index) {
     return std::tuple(progress_[index].is_late, members_[index].suspect_since.has_value(),
                       members_[index].is_demoted, index);
   });
-  for (const size_t index : std::span(indexes).first(write_quorum)) {
+  for (const size_t index : std::span(candidates).first(missing_count)) {
     heartbeats_.spawn(confirm_with_member(index));
   }
 }
@@ -104,7 +158,7 @@ void QuorumConfirmer::send_to_best_members() {
 void QuorumConfirmer::send_to_remaining_members() {
   for (size_t index = 0; index < members_.size(); ++index) {
     MemberProgress& progress = progress_[index];
-    if (progress.accepted_through >= round_read_number_) continue;
+    if (progress.unsealed_through >= round_read_number_) continue;
     if (progress.pending_count > 0) {
       progress.is_late = true;
     } else {
@@ -115,6 +169,7 @@ void QuorumConfirmer::send_to_remaining_members() {
 
 Task<> QuorumConfirmer::confirm_with_member(size_t member_index) {
   MemberProgress& progress = progress_[member_index];
+  heartbeat_metric_.Increment();
   ++progress.pending_count;
   progress.is_late = !co_await send_heartbeat_(member_index);
   --progress.pending_count;

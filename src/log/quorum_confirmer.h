@@ -6,13 +6,13 @@
 #include "base/metrics.h"
 #include "log/confirmation_schedule.h"
 #include "log/segment_members.h"
+#include "meta/cluster/seal_tokens.h"
 #include "runtime/runtime.h"
 #include "runtime/task_group.h"
 
 namespace varve::log {
 
-// Numbers the reads of a stream in their order of arrival, from 1.
-enum class ReadNumber : uint64_t {};
+using meta::ReadNumber;
 
 struct PendingConfirmation {
   ReadNumber read_number{};
@@ -20,18 +20,21 @@ struct PendingConfirmation {
 };
 
 // Proves, without a clock, that a stream had no successor when a read arrived. The read is
-// confirmed once three members of one segment have each accepted a batch or heartbeat that was sent
+// confirmed once three members of one segment have each shown that they had not sealed the stream
 // after its arrival. Recovery seals all but two members first, so no successor had served anything
-// by then. Unless other traffic confirms a read in time, a round of heartbeats does. One round runs
-// at a time, for all reads that have arrived. Thread: one event loop.
+// by then. A member shows that by accepting a batch or a heartbeat, or by answering a store request
+// with the SealToken of such an acceptance. A round of heartbeats supplies what that traffic lacks.
+// One round runs at a time, for all reads that have arrived. Thread: one event loop.
 class QuorumConfirmer {
  public:
   // Returns whether that member of the current segment accepted a heartbeat, which it has also
   // reported to record_acceptance.
   using HeartbeatSender = std::function<Task<bool>(size_t member_index)>;
 
-  QuorumConfirmer(Runtime& runtime, const SegmentMembers& members, Duration hedge_delay,
-                  HeartbeatSender send_heartbeat);
+  // No read is confirmed while may_confirm returns false.
+  QuorumConfirmer(Runtime& runtime, meta::SealTokens& tokens, const SegmentMembers& members,
+                  Duration hedge_delay, HeartbeatSender send_heartbeat,
+                  std::function<bool()> may_confirm);
 
   // Call it when a read arrives. See ConfirmationSchedule for batch_reply_time.
   PendingConfirmation request_confirmation(MonotonicTime batch_reply_time);
@@ -40,9 +43,8 @@ class QuorumConfirmer {
   bool try_confirm(PendingConfirmation request);
   Task<bool> wait_until_confirmed(PendingConfirmation request, MonotonicTime deadline);
 
-  // A sender takes this number before it sends a request, and passes it to record_acceptance.
-  ReadNumber get_last_read_number() const { return last_read_number_; }
-  void record_acceptance(size_t member_index, ReadNumber last_read_number);
+  // read_number is the last one before the accepted request was sent.
+  void record_acceptance(size_t member_index, ReadNumber read_number, meta::SealToken token);
   void record_batch(MonotonicTime reply_time) { schedule_.record_batch(reply_time); }
   // Call it whenever the members are replaced. It discards their replies.
   void reset_members();
@@ -51,33 +53,45 @@ class QuorumConfirmer {
 
  private:
   struct MemberProgress {
-    ReadNumber accepted_through{};
+    ReadNumber unsealed_through{};  // It had not sealed the stream when this read arrived.
+    meta::SealToken token{};        // Of its last acceptance.
     size_t pending_count = 0;
     bool is_late = false;  // It has not accepted a heartbeat since one outlasted the hedge delay.
   };
 
-  void request_round(ReadNumber read_number);
-  bool is_round_running() const { return confirmed_through_ < round_read_number_; }
+  // Returns nothing unless the member's store has answered with the token of its acceptance.
+  std::optional<meta::SealTokens::Peer> find_store_peer(size_t member_index) const;
+  void collect_store_responses();
+  void update_confirmed_reads();
+
+  bool is_read_waiting() const;
+  bool needs_round() const;
+  bool is_round_running() const;
   Task<> run_rounds();
-  void send_to_best_members();
+  void start_round();
   void send_to_remaining_members();
   Task<> confirm_with_member(size_t member_index);
 
   Runtime& runtime_;
+  meta::SealTokens& tokens_;
   const SegmentMembers& members_;
   const Duration hedge_delay_;
   const HeartbeatSender send_heartbeat_;
+  const std::function<bool()> may_confirm_;
   ConfirmationSchedule schedule_;
   std::array<MemberProgress, max_member_count> progress_;
-  ReadNumber last_read_number_{};
-  ReadNumber urgent_through_{};     // These reads wait for no other traffic.
-  ReadNumber round_read_number_{};  // The last read before the start of the latest round.
+  ReadNumber scheduled_through_{};  // The last read that asked for a round when it arrived.
+  ReadNumber awaited_through_{};    // The last read that waits with its data.
   ReadNumber confirmed_through_{};
+  ReadNumber round_read_number_{};  // The last read before the start of the latest round.
+  // The members from which that round needs an acceptance; store responses supply the others.
+  size_t round_member_count_ = 0;
   bool is_stopped_ = false;
-  Condition has_urgent_read_;
+  Condition may_need_round_;
+  Condition has_acceptance_;
   Condition has_result_;
-  prometheus::Counter& round_metric_ = get_counter(
-      "varve_log_confirmation_rounds_total", "Rounds of heartbeats that were sent for reads.");
+  prometheus::Counter& heartbeat_metric_ =
+      get_counter("varve_log_read_heartbeats_total", "Heartbeats that were sent to confirm reads.");
   TaskGroup heartbeats_;
   TaskGroup tasks_;
 };

@@ -168,8 +168,8 @@ Task<Status> Node::start_control_loop() {
     if (service == health::SERVICE_SERVER && !server_loops_.empty()) loop = &server_loops_.front();
     return probe_started_loop(*loop, is_ready_);
   };
-  health_agent_.emplace(control_loop_.create_context(get_id(), *clock_, health_), server,
-                        options_.devices, probe_loop);
+  health_agent_.emplace(control_loop_.create_context(get_id(), *clock_, health_, seal_token_),
+                        server, options_.devices, probe_loop);
   // A server that is still starting confirms revocations too.
   if (!server_loops_.empty())
     revocation_receiver_.emplace(control_loop_.get_meta(), server, grant_cache_);
@@ -248,7 +248,7 @@ Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
   while (loop.get_membership().find_node(get_id()) == nullptr) {
     co_await loop.get_membership().wait_for_change(membership_retry_delay);
   }
-  co_return loop.create_context(get_id(), *clock_, health_);
+  co_return loop.create_context(get_id(), *clock_, health_, seal_token_);
 }
 
 Task<Status> Node::start_log_role() {
@@ -384,7 +384,7 @@ Task<Status> Node::open_admin_loop() {
 
 Task<Status> Node::start_api_server() {
   api_server_.emplace(api::Backend{
-      .context = admin_loop_->create_context(get_id(), *clock_, health_),
+      .context = admin_loop_->create_context(get_id(), *clock_, health_, seal_token_),
       .run_query =
           [this](const admin::Query& query) {
             return control_loop_.call([this, query] { return control_plane_->run_query(query); });
@@ -407,7 +407,8 @@ Task<Status> Node::start_api_server() {
 }
 
 void Node::start_control_plane() {
-  const meta::NodeContext context = control_loop_.create_context(get_id(), *clock_, health_);
+  const meta::NodeContext context =
+      control_loop_.create_context(get_id(), *clock_, health_, seal_token_);
   NodeLoop& server_loop = server_loops_.front();
   control::ControlPlane::Services services{
       .disks = {{disk_service_->get_admin(), server_loop.get_runtime(), server_loop.get_tasks()},

@@ -84,6 +84,7 @@ class Node {
   std::optional<control::RevocationFollower> revocation_follower_;
   std::optional<control::RevocationReceiver> revocation_receiver_;
   health::PeerHealth health_{environment_.control_runtime};
+  std::atomic<meta::SealToken> seal_token_{};
   NodeLoop control_loop_;
   std::optional<meta::WatchHub> watch_hub_;
   std::optional<meta::RollbackCheck> rollback_check_;

@@ -39,8 +39,10 @@ class NodeLoop {
     membership_.emplace(*meta_);
   }
   meta::NodeContext create_context(NodeId node_id, const meta::ClusterClock& clock,
-                                   health::PeerHealth& health) {
-    return {node_id, runtime_, *meta_, *rpc_client_, *membership_, clock, health};
+                                   health::PeerHealth& health,
+                                   std::atomic<meta::SealToken>& seal_token) {
+    if (!seal_tokens_) seal_tokens_.emplace(seal_token);
+    return {node_id, runtime_, *meta_, *rpc_client_, *membership_, clock, health, *seal_tokens_};
   }
   store::StoreClient& create_store_client(meta::NodeContext context, store::ObjectCache& cache,
                                           store::StoreClientOptions options) {
@@ -78,6 +80,7 @@ class NodeLoop {
   std::unique_ptr<meta::MetaStore> meta_;
   std::optional<rpc::RpcClient> rpc_client_;
   std::optional<meta::Membership> membership_;
+  std::optional<meta::SealTokens> seal_tokens_;
   std::optional<store::StoreClient> store_client_;
   std::optional<rpc::RpcServer> rpc_server_;
   TaskGroup tasks_;

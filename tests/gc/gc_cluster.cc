@@ -54,7 +54,7 @@ GcCoordinator& GcCluster::create_coordinator(const meta::ClusterClock* clock) {
   const meta::NodeContext context{context_.node_id,    context_.runtime,
                                   context_.meta,       context_.rpc,
                                   context_.membership, clock != nullptr ? *clock : context_.clock,
-                                  context_.health};
+                                  context_.health,     context_.seal_tokens};
   return get_client_node().create_object<GcCoordinator>(context, create_client(), callbacks,
                                                         gc_options_);
 }

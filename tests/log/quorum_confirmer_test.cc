@@ -95,7 +95,9 @@ size_t run_reads(TestStream& stream, int read_count, Duration interval, Duration
   return delayed_count;
 }
 
-double get_round_count() { return get_counter("varve_log_confirmation_rounds_total", "").Value(); }
+double get_round_count() {
+  return get_counter("varve_log_read_heartbeats_total", "").Value() / write_quorum;
+}
 
 TEST(QuorumConfirmerTest, BatchesConfirmSlowReadsWithoutHeartbeats) {
   TestStream stream;
@@ -130,6 +132,61 @@ TEST(QuorumConfirmerTest, ReadDoesNotWaitForTheDeviceOfABatch) {
   const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
   stream.append_entry();
   stream.get_cluster().run_for(5ms);
+  EXPECT_TRUE(wait_for_confirmation(stream, confirmation, 5ms));
+}
+
+// Confirms a read as if the stores of the members 0 to store_count - 1 had answered its requests.
+bool confirm_through_stores(TestStream& stream, size_t store_count) {
+  meta::SealTokens& tokens = stream.get_cluster().get_client(0).get_context().seal_tokens;
+  const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
+  for (size_t index = 0; index < store_count; ++index) {
+    SimulatedNode& node = stream.get_cluster().get_node(stream.get_member(index));
+    tokens.record_response(node.get_id(), tokens.record_request(node.get_id()),
+                           node.get_context().seal_tokens.get_own_token());
+  }
+  return stream.get_writer().try_confirm(confirmation);
+}
+
+TEST(QuorumConfirmerTest, StoreResponsesOfThreeMembersConfirmOnlyEarlierReads) {
+  TestStream stream;
+  ASSERT_OK(stream.write_entries(1));
+  EXPECT_FALSE(confirm_through_stores(stream, 2));
+  EXPECT_TRUE(confirm_through_stores(stream, 3));
+  EXPECT_FALSE(confirm_through_stores(stream, 0));
+}
+
+TEST(QuorumConfirmerTest, StoreResponsesConfirmNothingAfterARecovery) {
+  expect_rule_is_necessary("log.seal_replaces_token", "a read is confirmed", [] {
+    TestStream stream;
+    VARVE_RETURN_IF_ERROR(stream.write_entries(1));
+    stream.get_cluster().get_network().isolate(stream.get_writer_host());
+    VARVE_RETURN_IF_ERROR(stream.recover_and_check());
+    return confirm_through_stores(stream, max_member_count)
+               ? absl::InternalError("a read is confirmed")
+               : Status();
+  });
+}
+
+TEST(QuorumConfirmerTest, StoreResponseOfARestartedMemberConfirmsNothing) {
+  TestStream stream;
+  ASSERT_OK(stream.write_entries(1));
+  stream.get_cluster().get_network().isolate(stream.get_writer_host());
+  stream.get_cluster().restart_node(stream.get_member(2));
+  EXPECT_FALSE(confirm_through_stores(stream, 3));
+}
+
+TEST(QuorumConfirmerTest, ReadDoesNotWaitForUnansweredStoreRequests) {
+  TestStream stream;
+  ASSERT_OK(stream.write_entries(1));
+  ASSERT_TRUE(confirm_through_stores(stream, 3));
+  meta::SealTokens& tokens = stream.get_cluster().get_client(0).get_context().seal_tokens;
+  const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
+  for (size_t index = 0; index < write_quorum; ++index) {
+    tokens.record_request(stream.get_cluster().get_node(stream.get_member(index)).get_id());
+  }
+  const double initial_round_count = get_round_count();
+  stream.get_cluster().run_for(5ms);
+  EXPECT_EQ(get_round_count(), initial_round_count);
   EXPECT_TRUE(wait_for_confirmation(stream, confirmation, 5ms));
 }
 

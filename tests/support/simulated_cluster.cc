@@ -31,7 +31,7 @@ struct SimulatedNode::Process {
         membership(*meta),
         clock(simulator, cluster_time_offset),
         health(runtime),
-        context{id, runtime, *meta, rpc_client, membership, clock, health},
+        context{id, runtime, *meta, rpc_client, membership, clock, health, seal_tokens},
         rpc_server(std::in_place, runtime, nullptr) {}
   ~Process() {
     rpc_server.reset();
@@ -44,6 +44,8 @@ struct SimulatedNode::Process {
   meta::Membership membership;
   TrueClusterClock clock;
   health::PeerHealth health;
+  std::atomic<meta::SealToken> seal_token{};
+  meta::SealTokens seal_tokens{seal_token};
   meta::NodeContext context;
   std::vector<std::shared_ptr<void>> objects;
   std::optional<rpc::RpcServer> rpc_server;

@@ -2,6 +2,7 @@
 
 #include "health/peer_health.h"
 #include "meta/cluster/membership.h"
+#include "meta/cluster/seal_tokens.h"
 #include "meta/cluster_clock.h"
 #include "meta/meta_store.h"
 #include "rpc/rpc_client.h"
@@ -18,11 +19,13 @@ struct NodeContext {
   Membership& membership;
   const ClusterClock& clock;
   health::PeerHealth& health;  // Shared by all event loops of the node.
+  SealTokens& seal_tokens;
 
   ClusterTime get_cluster_time() const { return clock.get_time(runtime.get_monotonic_time()); }
   // For diagnosis, which must also work with too few nodes for the metadata journal.
   NodeContext get_unjournaled_context() const {
-    return {node_id, runtime, meta.get_unjournaled_store(), rpc, membership, clock, health};
+    return {node_id, runtime,    meta.get_unjournaled_store(), rpc, membership, clock,
+            health,  seal_tokens};
   }
 };
 

@@ -295,7 +295,7 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   if (record == nullptr) {
     co_return make_error(StatusCode::kUnavailable, "store node_id={} is unknown", request.node_id);
   }
-  const StoreRequestHeader header{
+  StoreRequestHeader header{
       .is_metadata = request.object_class == ObjectClass::metadata,
       // A node of the previous release returns no offset, so it must publish its own.
       .awaits_publication = request.awaits_publication || request.priority != Priority::repair,
@@ -305,6 +305,11 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
       .node_id = request.node_id,
       .priority = request.priority,
       .flags = request.awaits_publication ? uint8_t{} : uint8_t{accepts_offset_flag}};
+  std::optional<meta::ReadNumber> read_number;
+  if (request.priority == Priority::client && request.response_size > 0) {
+    header.flags |= accepts_seal_token_flag;
+    read_number = context_.seal_tokens.record_request(request.node_id);
+  }
   const MonotonicTime send_time = context_.runtime.get_monotonic_time();
   // Ticks stop while this process is paused, which would otherwise make every node count as slow.
   int64_t tick_count = 0;
@@ -319,10 +324,11 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
                          std::min<Duration>(elapsed, (tick_count + 1) * latency_tick_interval));
   }
   VARVE_CO_RETURN_IF_ERROR(body.status());
-  co_return process_response(request, *body);
+  co_return process_response(request, *body, read_number);
 }
 
-Result<Buffer> StorePeers::process_response(const Request& request, const Buffer& body) {
+Result<Buffer> StorePeers::process_response(const Request& request, const Buffer& body,
+                                            std::optional<meta::ReadNumber> read_number) {
   VARVE_ASSIGN_OR_RETURN(auto response, parse_store_message<StoreResponseHeader>(body));
   const StoreResponseHeader& header = response.header;
   Peer& peer = get_peer(request.node_id);
@@ -330,6 +336,10 @@ Result<Buffer> StorePeers::process_response(const Request& request, const Buffer
       previous_id != ProcessId{} && previous_id != header.process_id) {
     ++peer.restart_count;
     ++total_restart_count_;
+  }
+  if (read_number) {
+    context_.seal_tokens.record_response(request.node_id, *read_number,
+                                         meta::SealToken{header.seal_token});
   }
   peer.is_busy = header.is_busy != 0;
   peer.has_excluded_device = (header.flags & excluded_device_flag) != 0;

@@ -139,7 +139,8 @@ class StorePeers {
   Task<> detect_hedge_timeout(const Request& request, Channel& channel,
                               const std::optional<MonotonicTime>& send_time);
   // Notes what the header of a node's response says, and returns the payload.
-  Result<Buffer> process_response(const Request& request, const Buffer& body);
+  Result<Buffer> process_response(const Request& request, const Buffer& body,
+                                  std::optional<meta::ReadNumber> read_number);
   Task<> open_connection(NodeId id);
   void record_headroom(NodeId id, uint64_t headroom_bytes);
   void count_store_nodes_per_server();

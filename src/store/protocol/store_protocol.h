@@ -27,6 +27,8 @@ inline constexpr size_t max_get_count = 32;
 enum StoreRequestFlag : uint8_t {
   // The response to a put or probe has a ResponseOffset, and does not wait for etcd.
   accepts_offset_flag = 1,
+  // The response has a seal_token.
+  accepts_seal_token_flag = 2,
 };
 
 struct StoreRequestHeader {
@@ -65,7 +67,7 @@ struct StoreResponseHeader {
   uint8_t flags = 0;
   TableVersion table_version{};  // The newest that the node knows of.
   ProcessId process_id{};
-  uint64_t reserved_word = 0;
+  uint64_t seal_token = 0;      // A meta::SealToken.
   uint64_t headroom_bytes = 0;  // As in StoreUsage.
 };
 static_assert(sizeof(StoreResponseHeader) == 32);

@@ -102,6 +102,8 @@ Task<Result<BufferChain>> StoreService::handle_request(rpc::Method method,
                              .process_id = offsets_.get_process_id(),
                              .headroom_bytes = store_.get_usage().headroom_bytes};
   if (has_offset) header.flags |= has_offset_flag;
+  if ((request.header.flags & accepts_seal_token_flag) != 0)
+    header.seal_token = get_value(context_.seal_tokens.get_own_token());
   if (has_excluded_device_) header.flags |= excluded_device_flag;
   co_return encode_store_message(header, std::move(payload).value_or(BufferChain()));
 }
