@@ -41,8 +41,12 @@ Buffer encode_fragment(const BufferChain& batch, uint32_t fragment_index) {
     if (payload_size == 0) return;
     if (payloads.empty()) payloads = *++buffer;
     const uint32_t piece_size = get_piece_size(payload_size);
-    encoders.at(fragment_index)
-        .compute_targets(get_halves(payloads.data(), payload_size), std::array{end}, piece_size);
+    const auto halves = get_halves(payloads.data(), payload_size);
+    if (fragment_index < data_fragment_count) {
+      copy_bytes({halves[fragment_index], piece_size}, end);
+    } else {
+      encoders.at(fragment_index).compute_targets(halves, std::array{end}, piece_size);
+    }
     const uint32_t checksum =
         compute_piece_checksum(key, {end, piece_size}, record.payload_checksum, fragment_index);
     end = copy_bytes(get_object_bytes(checksum), end + piece_size);
