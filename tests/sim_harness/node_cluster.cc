@@ -1,5 +1,6 @@
 #include "sim_harness/node_cluster.h"
 
+#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
 #include <spdlog/spdlog.h>
 
 #include "gateway/gateway.h"
@@ -36,6 +37,16 @@ meta::RecoveryCount read_saved_recovery_count(simulator::SimulatedDisk& disk,
   if (disk.list_files(path).empty()) return {};
   const simulator::FileContents& contents = disk.get_contents(path);
   return meta::parse_seal(contents.read(0, contents.get_size())).recovery_count;
+}
+
+// Protobuf otherwise orders the entries of a map at random, which changes a seed's trace digest.
+Buffer serialize_deterministically(const google::protobuf::MessageLite& message) {
+  const Buffer bytes = Buffer::allocate(message.ByteSizeLong());
+  google::protobuf::io::ArrayOutputStream array(bytes.data(), static_cast<int>(bytes.size()));
+  google::protobuf::io::CodedOutputStream stream(&array);
+  stream.SetSerializationDeterministic(true);
+  message.SerializeWithCachedSizes(&stream);
+  return bytes;
 }
 
 }  // namespace
@@ -175,9 +186,11 @@ Task<Result<meta::RecoverResponse>> NodeCluster::recover_etcd(simulator::Host& h
     (*request.mutable_control_addresses())[record.id()] = record.control_address();
   }
   rpc::RpcClient rpc(get_driver(), nullptr, {.cluster_id = options_.cluster_id});
-  VARVE_CO_ASSIGN_OR_RETURN(auto response, co_await rpc.call_with_message<meta::RecoverResponse>(
-                                               request.control_addresses().at(get_node_id(host)),
-                                               meta::recover_method, request, 1min));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const Buffer body,
+      co_await rpc.call(request.control_addresses().at(get_node_id(host)), meta::recover_method,
+                        {serialize_deterministically(request)}, 1min));
+  VARVE_CO_ASSIGN_OR_RETURN(auto response, parse_message<meta::RecoverResponse>(body));
   if (!response.refusal().empty()) co_return absl::FailedPreconditionError(response.refusal());
   co_return response;
 }
