@@ -11,6 +11,7 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [The acknowledgement path: ticks, one thread and compression](decisions/acknowledgement-path.md) | 2027-01-08 | current |
 | [Coding the log's large batches](decisions/coded-log.md) | 2027-01-09 | current |
+| [Confirming reads with other traffic](decisions/confirming-reads.md) | 2027-01-10 | current |
 | [Keyed checksums](decisions/keyed-checksums.md) | 2027-01-08 | current |
 | [The replicated log](decisions/log.md) | 2027-01-08 | current |
 | [A takeover does not wait for the lease](decisions/no-wait-for-the-lease.md) | 2027-01-10 | current |
@@ -19,6 +20,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [Compression, checksums and copies in the log](measurements/cost-per-byte.md) | 2027-01-10 | recorded |
 | [The work of a tick, and what makes the p99](measurements/work-per-tick.md) | 2027-01-09 | recorded |
 | [The cost of a small write](measurements/write-path.md) | 2027-01-08 | recorded |
 
@@ -37,5 +39,6 @@ Generated by `scripts/index-journal`.
 | [A gateway took older nodes for unresponsive while it opened many disks](bugs/handshake-backlog-looks-unresponsive.md) | 2027-01-09 | fixed |
 | [A log node discarded a batch after a transient read error](bugs/log-discards-batch-after-read-error.md) | 2027-01-09 | fixed |
 | [A write could have its three copies in one failure domain](bugs/log-write-in-one-failure-domain.md) | 2027-01-09 | fixed |
+| [A client that overwrites its last write is taken for a journal](bugs/overwrites-look-like-a-journal.md) | 2027-01-10 | fixed |
 | [A former owner served stale reads after a cut-off node was replaced](bugs/replaced-member-counts-as-seal.md) | 2027-01-09 | fixed |
 | [Restarts filled the log's device, and the node never started again](bugs/restarts-fill-log-device.md) | 2027-01-09 | fixed |

@@ -23,6 +23,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | The first recorded end is final. | `log.first_end_is_final` | `log`: `KeepsFirstRecordedEnd` | [log](decisions/log.md) |
 | Seals outlive segments and restarts. | `log.seals_outlive_streams` | `log`: `SealsOutliveStreams` | [log](decisions/log.md) |
 | | `log.restart_seals_segments` | `log`: `RestartSealsSegments` | [log](decisions/log.md) |
+| Only a request that was sent after a read arrived confirms it. | `log.confirmation_needs_later_request` | `log`: `AcceptedBatchConfirmsNoLaterRead` | [confirming reads](decisions/confirming-reads.md) |
+| A store response confirms no read once its node has sealed the stream. | `log.seal_replaces_token` | `log`: `StoreResponsesConfirmNothingAfterARecovery` | [confirming reads](decisions/confirming-reads.md) |
 | Absence counts only from a node that cannot have forgotten. | `log.absence_needs_start_count` | `log`: `InfersNoAbsenceFromRestartedNode` | [log](decisions/log.md) |
 | | `log.record_loss` | `log`: `RecordsLoss` | [log](decisions/log.md) |
 | | `log.later_frame_proves_damage` | `log`: `TreatsBadFrameBeforeValidOneAsDamage` | [log](decisions/log.md) |
