@@ -12,6 +12,12 @@ Generated by `scripts/index-journal`.
 | [The HTTP API translates into the changes of the command line](decisions/http-api.md) | 2027-01-10 | current |
 | [Peer health and failed devices](decisions/peer-health.md) | 2027-01-08 | current |
 
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [The HTTP API with 100,000 disks, and under a flood](measurements/http-api.md) | 2027-01-10 | recorded |
+
 ## Bugs
 
 | entry | date | status |

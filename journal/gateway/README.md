@@ -57,6 +57,7 @@ Generated by `scripts/index-journal`.
 | [A gateway kill during the first write let a second writer overwrite a restore](bugs/kill-during-exchange-drops-fence.md) | 2027-01-09 | fixed |
 | [A gateway kill during an exchange could fail both connections](bugs/kill-during-exchange-fails-both.md) | 2027-01-09 | fixed |
 | [A second node that returns after its process has written escapes the fence](bugs/late-node-escapes-fence.md) | 2027-01-09 | fixed |
+| [Listing the exports read the whole catalog](bugs/list-reads-the-catalog.md) | 2027-01-10 | fixed |
 | [A restore needed no `--force` after a server had closed a running writer's connection](bugs/lost-connection-detaches-writer.md) | 2027-01-09 | fixed |
 | [One lost TCP flow stalled a gateway or a relay](bugs/lost-flow.md) | 2027-01-09 | fixed |
 | [One process's connections to one disk stalled a gateway's other clients](bugs/many-connections-stall-gateway.md) | 2027-01-09 | fixed |
