@@ -12,8 +12,10 @@ Generated by `scripts/index-journal`.
 | [Attachments, sessions and origins](decisions/attachments.md) | 2027-01-10 | current |
 | [Changed blocks as a dirty bitmap](decisions/dirty-bitmaps.md) | 2027-01-10 | current |
 | [Restarting a gateway without closing its connections](decisions/gateway-restart.md) | 2027-01-08 | current |
+| [Several threads in a gateway](decisions/helper-threads.md) | 2027-01-10 | current |
 | [Multiplexing, home nodes and the gateway's ticks](decisions/multiplexing.md) | 2027-01-08 | current |
 | [The NBD server and the gateway](decisions/nbd-and-gateway.md) | 2027-01-08 | current |
+| [The gateway's own request path](decisions/request-path.md) | 2027-01-10 | current |
 
 ## Measurements
 
@@ -73,6 +75,7 @@ Generated by `scripts/index-journal`.
 | [A short partition disconnected a relay's clients](bugs/partition-closes-relayed-clients.md) | 2027-01-09 | fixed |
 | [The retry timeout expires while a gateway is paused](bugs/paused-gateway-ends-retry-timeout.md) | 2027-01-10 | fixed |
 | [A restarted gateway confirmed a closed client](bugs/probe-after-gateway-restart.md) | 2027-01-09 | fixed |
+| [A write waited for its client to read an earlier reply](bugs/probe-waits-for-unread-reply.md) | 2027-01-10 | fixed |
 | [libnbd failed at its shutdown after another client had connected](bugs/probed-libnbd-fails-at-shutdown.md) | 2027-01-10 | fixed |
 | [A client of `NAME:ID` escaped its fence by `disk reconnect`](bugs/qualified-name-escapes-fence.md) | 2027-01-09 | fixed |
 | [A returning reader of a deleted image got no reply](bugs/reader-of-deleted-image-waits.md) | 2027-01-09 | fixed |

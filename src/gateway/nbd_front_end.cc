@@ -329,8 +329,9 @@ Task<Status> NbdFrontEnd::discard_replies() {
 }
 
 Task<Status> NbdFrontEnd::probe_client() {
-  if (get_sent_ahead_size() == nbd::max_sent_ahead_size && link_.is_client_end_open())
-    co_return Status();
+  const bool can_send_byte =
+      get_sent_ahead_size() < nbd::max_sent_ahead_size && buffer_.get_unsent_output().empty();
+  if (!can_send_byte && link_.is_client_end_open()) co_return Status();
   co_return co_await nbd::probe_client(*this, link_.get_socket(), info_);
 }
 

@@ -23,7 +23,9 @@ bool can_send_ahead(const exports::Session& session, const Socket& socket) {
 }
 
 Task<Status> probe_client(ReplyStream& replies, Socket& socket, const exports::ExportInfo& info) {
-  if (does_probe_need_output(socket) && !info.is_read_only) {
+  // Earlier output proves nothing here, and the client may read it only after its write is done.
+  if (!does_probe_need_output(socket)) co_return co_await socket.confirm_peer();
+  if (!info.is_read_only) {
     if (replies.get_sent_ahead_size() < max_sent_ahead_size) {
       replies.send_byte_ahead();
     } else if (is_rule_enforced("nbd.probe_needs_output")) {

@@ -125,14 +125,23 @@ def test_relay_closes_when_paused_owner_is_replaced(cluster, old_client):
 
 def test_gateway_does_not_resend_over_newer_writer(cluster):
     cluster.create_disk("disk", MEBIBYTE)
-    with NbdClient(cluster.start_gateway(), "disk") as gateway_client:
+    address = cluster.start_gateway()
+    gateway = cluster.gateways[address]
+    with NbdClient(address, "disk") as gateway_client:
         gateway_client.write(0, OLD_DATA)
         owner = cluster.get_owner("disk")
+        # A running gateway could learn of the fence before it gets the write.
+        gateway.send_signal(signal.SIGSTOP)
+        wait_until_stopped(gateway.pid)
         owner.pause()
         with NbdClient(cluster.list_other_nodes(owner)[0].address, "disk") as new_client:
             new_client.write(0, NEW_DATA)
+            gateway_client.send_request(WRITE, 0, len(STALE_DATA), STALE_DATA)
+            gateway.send_signal(signal.SIGCONT)
             # The gateway cannot rule out that the paused owner applied this write earlier.
-            assert_write_is_refused(gateway_client, errno.EIO)
+            with pytest.raises(NbdError) as error:
+                gateway_client.receive_reply()
+            assert error.value.code == errno.EIO
             owner.resume()
             assert_write_is_refused(gateway_client)
             assert new_client.read(0, 4096) == NEW_DATA

@@ -122,17 +122,34 @@ def test_metrics_port_does_not_repeat_its_response_for_ranges(cluster):
 def test_gateway_stores_few_requests_of_clients_that_read_no_replies(cluster):
     address = cluster.start_gateway()
     cluster.create_disk("disk", DISK_SIZE, "--shared")
-    request = encode_request(WRITE, 0, MEBIBYTE) + bytes(MEBIBYTE)
     with contextlib.ExitStack() as stack:
-        for _ in range(4):
+        observer = stack.enter_context(NbdClient(address, "disk"))
+        for client_index in range(4):
             client = stack.enter_context(NbdClient(address, "disk"))
             # The unread reply fills the socket, and delays those of the writes.
             client.send_request(READ, 0, 8 * MEBIBYTE)
             client.receive_bytes(1)
-            client.socket.settimeout(TIMEOUT)
-            for _ in range(128):
-                client.socket.sendall(request)
+            # Few writes are pending at a time, so only completed ones could take much memory.
+            for round_index in range(32):
+                marker = bytes([1, client_index, round_index])
+                for offset in range(0, 4 * MEBIBYTE, MEBIBYTE):
+                    client.send_request(WRITE, offset, MEBIBYTE, marker.ljust(MEBIBYTE, b"\0"))
+                wait_until(lambda: observer.read(3 * MEBIBYTE, len(marker)) == marker,
+                           "the writes were applied")
         assert read_memory_size(cluster.gateways[address], "RssShmem") < 320 * MEBIBYTE
+
+
+@pytest.mark.parametrize("is_tcp", [False, True])
+def test_write_that_needs_a_probe_does_not_wait_for_an_unread_reply(cluster, is_tcp):
+    address = cluster.start_gateway(uses_tcp=is_tcp)
+    cluster.create_disk("disk", DISK_SIZE, "--shared")
+    with NbdClient(address, "disk") as writer:
+        writer.send_request(READ, 0, MAX_PAYLOAD_SIZE)
+        writer.receive_bytes(1)
+        # The newer session makes the owner ask whether the writer is still connected.
+        with NbdClient(address, "disk") as reader:
+            writer.send_request(WRITE, 0, 3, b"new")
+            wait_until(lambda: reader.read(0, 3) == b"new", "the write was applied")
 
 
 def test_forged_mark_in_the_input_does_not_end_a_restarted_gateway(cluster):
