@@ -78,7 +78,7 @@ TEST(StripeTest, AnyTwoOfSixteenNodesCanBeDestroyed) {
 TEST(StripeTest, RepairUnderLoadIsLimitedPerDecodingNode) {
   constexpr uint64_t bytes_per_second = 250 * kibibyte;
   StoreClusterOptions options;
-  options.node.busy_stripe_repair_bytes_per_second = bytes_per_second;
+  options.node.stripe_repair_rate.min_target_bytes_per_second = bytes_per_second;
   // Every store counts as busy.
   options.node.local_store.scheduler.get_last_append_time = [] {
     return Scheduler::get_current().get_monotonic_time();

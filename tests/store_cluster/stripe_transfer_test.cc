@@ -160,7 +160,7 @@ TEST(StripeTransferTest, DuplicateKeepsAMovedStripeThroughRestarts) {
 // The rate limit delays most restorations from a listing in one epoch into the next.
 TEST(StripeTransferTest, RepairPassesOnNoMarkOfAnEndedEpoch) {
   StoreClusterOptions options;
-  options.node.busy_stripe_repair_bytes_per_second = 50'000;
+  options.node.stripe_repair_rate.min_target_bytes_per_second = 50'000;
   options.node.local_store.scheduler.get_last_append_time = [] {
     return Scheduler::get_current().get_monotonic_time();
   };

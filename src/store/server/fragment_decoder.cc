@@ -8,6 +8,25 @@
 
 namespace varve::store {
 
+namespace {
+constexpr double reference_bytes_per_second = 120e6;
+}  // namespace
+
+// The appends of this node's streams stand for client writes. Their smoothed latency and four
+// deviations approximate a high percentile. The median over the peers ignores a slow one.
+void FragmentDecoder::sample_client_latency() {
+  std::vector<Duration> latencies;
+  for (const auto& [id, record] : context_.membership.get_nodes()) {
+    if (record.state() != meta::NODE_STATE_UP) continue;
+    const Duration latency = context_.health.get_hedge_delay(id, health::RequestKind::append,
+                                                             Duration(), /*latency_multiple=*/1);
+    if (latency > Duration()) latencies.push_back(latency);
+  }
+  std::ranges::sort(latencies);
+  pacer_.record_latency(context_.runtime.get_monotonic_time(),
+                        latencies.empty() ? Duration() : latencies[latencies.size() / 2]);
+}
+
 void FragmentDecoder::register_handlers(StoreService& service, rpc::RpcServer& server) {
   service.register_handler(server, decode_fragment_method,
                            std::bind_front(&FragmentDecoder::handle_request, this));
@@ -49,7 +68,8 @@ Task<Result<Buffer>> FragmentDecoder::get_source(FragmentId id, const StripeInve
   if (!may_yield || !store_.is_busy()) {
     co_return co_await fragments_.get_fragment(request, id, inventory);
   }
-  const Semaphore::Permit slot = co_await busy_window_.acquire();
+  const Semaphore::Permit slot = co_await busy_window_.acquire(
+      std::max(pacer_.get_bytes_per_second() / reference_bytes_per_second, 0.5));
   co_await sleep_until(next_transfer_time_);
   const MonotonicTime start_time = context_.runtime.get_monotonic_time();
   VARVE_CO_ASSIGN_OR_RETURN(Buffer fragment,
@@ -57,7 +77,7 @@ Task<Result<Buffer>> FragmentDecoder::get_source(FragmentId id, const StripeInve
   busy_window_.record_size(fragment.size());
   next_transfer_time_ = std::max(next_transfer_time_, start_time) +
                         Duration(1s) * static_cast<int64_t>(fragment.size()) /
-                            static_cast<int64_t>(options_.busy_stripe_repair_bytes_per_second);
+                            static_cast<int64_t>(pacer_.get_bytes_per_second());
   co_return fragment;
 }
 
@@ -65,6 +85,10 @@ Task<Result<EncodedObject>> FragmentDecoder::decode_locally(FragmentId id, Sourc
   VARVE_CO_ASSIGN_OR_RETURN(const StripeGroup* group, placement_.get_table()->find_group(id));
   const StripeCode code = group->code;
   const StripeInventory inventory{.copies = {sources.begin(), sources.end()}};
+  // The lost node is taken to have held as much as this one, and all members share the decoding.
+  pacer_.record_work(context_.runtime.get_monotonic_time(),
+                     static_cast<double>(store_.get_usage().live_bytes) * code.data_count /
+                         static_cast<double>(placement_.get_table()->members.size()));
   // A stripe that lacks several fragments is repaired at full speed.
   const bool may_yield = inventory.count_fragments() + 1 >= code.get_width();
   const FragmentGetter get_fragment = [&](FragmentId source_id) {

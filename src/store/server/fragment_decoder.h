@@ -20,10 +20,12 @@ class FragmentDecoder {
         store_(store),
         placement_(placement),
         peers_(peers),
-        options_(options),
+        pacer_(options.stripe_repair_rate),
         fragments_(context, placement, peers) {}
 
   void register_handlers(StoreService& service, rpc::RpcServer& server);
+  // Lets the rate follow the clients' latency. Call it about twice a second.
+  void sample_client_latency();
   // Returns the record of id. The blocks of a data fragment are verified.
   Task<Result<EncodedObject>> decode_fragment(FragmentId id, const StripeInventory& inventory);
 
@@ -41,12 +43,12 @@ class FragmentDecoder {
   LocalStore& store_;
   PlacementView& placement_;
   StorePeers& peers_;
-  const StoreNodeOptions& options_;
+  RepairPacer pacer_;
   FragmentClient fragments_;
   std::map<NodeId, size_t> pending_counts_;
   // Log batches queue behind these transfers. It also makes the rate follow a slow or busy network
   // or device: see journal/store/decisions/repair-rate.md.
-  TransferWindow busy_window_{2 * mebibyte};
+  TransferWindow busy_window_{2 * mebibyte};  // At reference_bytes_per_second.
   MonotonicTime next_transfer_time_;
 };
 

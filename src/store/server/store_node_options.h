@@ -2,6 +2,7 @@
 
 #include "store/client/store_client_options.h"
 #include "store/local_store_types.h"
+#include "store/server/repair_pacer.h"
 
 namespace varve::store {
 
@@ -24,7 +25,7 @@ struct StoreNodeOptions {
   size_t repair_batch_hash_count = 1024;
   size_t repair_concurrency = 16;  // Batches of probes and puts in flight, over all receivers.
   // What a node reads from all sources, under load, to decode stripes that lack one fragment.
-  uint64_t busy_stripe_repair_bytes_per_second = 120'000'000;
+  RepairPacerOptions stripe_repair_rate{};
   // A busy fallback node keeps an emptied partition in its inventory for this long after its last
   // write. A slow owner is usually late again soon, and each admission costs a write to etcd.
   Duration fallback_release_delay = 30s;

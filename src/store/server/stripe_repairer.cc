@@ -18,6 +18,7 @@ constexpr size_t max_concurrent_group_count = 8;
 // In a large cluster a node repairs one group, whose fragments may be small.
 constexpr size_t max_concurrent_fragment_count = 128;
 constexpr Duration recheck_interval = 5s;
+constexpr Duration latency_sample_interval = 500ms;
 
 void add_unrecoverable_fragments(const StripeGroup& group, const InventoryPage& page,
                                  NodeId member_id, std::vector<FragmentId>& ids) {
@@ -58,6 +59,15 @@ void StripeRepairer::restore_comparisons(const StripeReport& report) {
 void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
   decoder_.register_handlers(service, server);
   tasks_.spawn(repair_continuously());
+  tasks_.spawn(sample_latency_continuously());
+}
+
+Task<> StripeRepairer::sample_latency_continuously() {
+  while (true) {
+    const bool is_busy = store_.is_busy();
+    if (is_busy) decoder_.sample_client_latency();
+    co_await sleep_for(is_busy ? latency_sample_interval : recheck_interval);
+  }
 }
 
 void StripeRepairer::invalidate_group(GroupIndex group_index) {

@@ -74,6 +74,7 @@ class StripeRepairer {
   Redundancy get_redundancy(const PartitionTable& table, GroupIndex group_index);
   bool needs_handoff(const PartitionTable& table, GroupIndex group_index);
   Task<> repair_continuously();
+  Task<> sample_latency_continuously();
   Task<Status> repair_group(const PartitionTable& table, GroupIndex group_index, Scope scope);
   // Compares the group and merges its marks. A member also decodes its missing fragments.
   Task<Result<Redundancy>> synchronize_group(const PartitionTable& table, GroupIndex group_index,

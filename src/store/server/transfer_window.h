@@ -11,9 +11,11 @@ class TransferWindow {
  public:
   explicit TransferWindow(uint64_t capacity_bytes) : bytes_(capacity_bytes) {}
 
-  Task<Semaphore::Permit> acquire() {
+  // The fragment counts as if the capacity were multiplied by scale.
+  Task<Semaphore::Permit> acquire(double scale = 1) {
     const Semaphore::Permit position = co_await queue_.acquire();
-    co_return co_await bytes_.acquire(std::max(smoothed_size_, min_counted_size));
+    const auto size = static_cast<double>(std::max(smoothed_size_, min_counted_size));
+    co_return co_await bytes_.acquire(static_cast<uint64_t>(size / scale));
   }
   void record_size(uint64_t size) { smoothed_size_ = (7 * smoothed_size_ + size) / 8; }
 
