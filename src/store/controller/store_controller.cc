@@ -9,7 +9,9 @@
 #include "runtime/cross_thread.h"
 #include "store/controller/ledger_access.h"
 #include "store/controller/table_update.h"
+#include "store/controller/vacated_members.h"
 #include "store/placement/placement_view.h"
+#include "store/placement/space_budget.h"
 #include "store/protocol/store_protocol.h"
 
 namespace varve::store {
@@ -68,6 +70,25 @@ Task<Status> add_unresponsive_nodes(meta::NodeContext context, const PartitionTa
   co_return Status();
 }
 
+// Leaves the members as they are unless the status shows that the others have space for their data.
+Task<> vacate_members(meta::NodeContext context, std::set<NodeId> ids,
+                      std::map<NodeId, TableMember>& members) {
+  if (ids.empty()) co_return;
+  const Result<StoreStatus> status = co_await get_store_status(context);
+  if (!status.ok()) co_return;
+  std::set<NodeId> unused_ids = ids;
+  for (const auto& [id, member] : members) {
+    if (is_vacated(member)) unused_ids.insert(id);
+  }
+  const std::optional<SpaceForecast> forecast =
+      forecast_space(*status, unused_ids, /*loss_count=*/1);
+  if (!forecast || !forecast->does_fit()) co_return;
+  for (const NodeId id : ids) {
+    spdlog::info("all store nodes repair the data of an empty one: node_id={}", id);
+    members.at(id).capacity_bytes = vacated_capacity_bytes;
+  }
+}
+
 Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, NodeId id,
                                                  std::string address, ScrubPhase phase) {
   StoreScrubRequest request;
@@ -117,6 +138,8 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
   // Nodes of the previous release do not publish what clears the debts of a stripe group.
   if (ledger_entry.exists() || context.membership.has_version(meta::ClusterVersion::v3)) {
     VARVE_CO_ASSIGN_OR_RETURN(ledger, load_ledger(ledger_entry, table, holdings));
+    keep_vacated_members(table, *ledger, members);
+    co_await vacate_members(context, list_members_to_vacate(*ledger, holdings, members), members);
   }
   const TableVersion version = table.version;
   const PlacementUpdate update =

@@ -31,6 +31,7 @@ Result<NodeHoldings> NodeHoldings::parse(const InventoryRecord& record,
     VARVE_RETURN_IF_ERROR(parse_indexes(loss_record.partitions(), loss.partitions));
     VARVE_RETURN_IF_ERROR(parse_indexes(loss_record.groups(), loss.groups));
     if (loss_record.includes_all_groups()) loss.groups.set();
+    loss.is_total = loss_record.is_total();
   }
   VARVE_RETURN_IF_ERROR(parse_indexes(stripes.incomplete_groups(), holdings.incomplete_groups));
   VARVE_RETURN_IF_ERROR(parse_indexes(stripes.narrowing_groups(), holdings.narrowing_groups));
@@ -46,6 +47,7 @@ LossRecord serialize_loss(const ReportedLoss& loss) {
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     if (loss.partitions[partition]) record.add_partitions(partition);
   }
+  record.set_is_total(loss.is_total);
   record.set_includes_all_groups(loss.groups.all());
   for (GroupIndex index = 0; index < loss.groups.size() && !record.includes_all_groups(); ++index) {
     if (loss.groups[index]) record.add_groups(index);

@@ -11,6 +11,7 @@ struct ReportedLoss {
   TableVersion table_version{};
   PartitionSet partitions{};
   GroupSet groups{};
+  bool is_total = false;
 };
 
 // What one store node has stated in an InventoryRecord.

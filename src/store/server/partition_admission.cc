@@ -38,6 +38,8 @@ Status PartitionAdmission::load_record(const InventoryRecord& record) {
 
 void PartitionAdmission::report_startup_finding(const StartupFinding& finding) {
   if (finding.loss_cause) report_unknown_losses(*finding.loss_cause);
+  has_total_loss_ =
+      finding.loss_cause && !inventory_.empty() && store_.get_usage().object_count == 0;
   observe_store();
   // The directories may include one that the previous process did not list, or left out unrecorded.
   has_returned_device_ |= damaged_partitions_.all() && !options_.has_excluded_device &&
@@ -243,6 +245,7 @@ void PartitionAdmission::update_losses(TableVersion version) {
   if (losses_.empty() || losses_.back().table_version != version) losses_.push_back({version});
   losses_.back().partitions |= damaged_partitions_ & get_held_partition_set();
   losses_.back().groups |= damaged_groups_;
+  losses_.back().is_total |= std::exchange(has_total_loss_, false);
   has_inventory_changed_ = true;
 }
 

@@ -108,6 +108,7 @@ class PartitionAdmission {
   uint64_t addition_count_ = 0;
   uint64_t damaged_copy_count_ = 0;
   std::deque<Hash> damaged_hashes_;
+  bool has_total_loss_ = false;  // It has yet to enter losses_.
   uint64_t reported_loss_count_ = 0;
   uint64_t saved_loss_count_ = 0;
   PartitionSet admitted_partitions_;   // In etcd for certain, and in inventory_.
