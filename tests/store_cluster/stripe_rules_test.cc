@@ -221,7 +221,7 @@ TEST(StripeRulesTest, LateRequestDropsNoLocatorThatAPutHasUsed) {
     const FragmentClient::KeysByNode keys{
         {owner_id, {encode_locator_key(blocks[0].hash, cluster.get_locator(blocks[0]))}}};
     const auto responses = cluster.call(client.send_keys(
-        {.priority = Priority::compaction, .gc_epoch = epoch}, drop_locators_method, keys));
+        {.priority = Priority::compaction, .gc_epoch = epoch}, drop_unused_method, keys));
     VARVE_RETURN_IF_ERROR(responses.at(owner_id));
     return cluster.check_redundancy(blocks);
   });

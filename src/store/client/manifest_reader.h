@@ -17,9 +17,10 @@ class ManifestReader {
         fragments_(context, placement, peers),
         ranges_(context.runtime, placement, peers, Priority::marking) {}
 
-  // Returns the entries of all data fragments, in order.
+  // Returns the entries of all data fragments, in order, or only of those in indexes.
   Task<Result<StripeManifest>> read_manifests(StripeId id, StripeCode code,
-                                              const StripeInventory& inventory);
+                                              const StripeInventory& inventory,
+                                              std::bitset<max_stripe_width> indexes = ~0ULL);
 
  private:
   const FragmentClient::Request request_;

@@ -78,6 +78,8 @@ class LocalStore {
   Task<Result<HashPage>> list_locators(uint64_t cursor);
   // Returns the next few thousand hashes at most. cursor is zero or a next_cursor.
   Task<Result<HashPage>> list_partition(PartitionIndex partition, uint64_t cursor = 0);
+  // Like list_partition, for the objects that are stored in at most block_size bytes.
+  Task<Result<HashPage>> list_small_objects(PartitionIndex partition, uint64_t cursor);
   std::vector<PartitionSize> estimate_partition_sizes() const;
   // Makes objects absent, atomically with checking that get_epoch() is still epoch and that
   // is_allowed, if set, returns true; otherwise returns kAborted. Their space is reclaimed in the

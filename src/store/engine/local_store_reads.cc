@@ -112,6 +112,15 @@ Task<Result<HashPage>> LocalStore::list_partition(PartitionIndex partition, uint
       range, [](const IndexEntry& entry) { return !is_fragment_key(entry.hash); });
 }
 
+Task<Result<HashPage>> LocalStore::list_small_objects(PartitionIndex partition, uint64_t cursor) {
+  KeyRange range = KeyRange::from_partitions(partition, partition);
+  range.first_key = std::max(range.first_key, cursor);
+  return components_->finder.list_keys(range, [](const IndexEntry& entry) {
+    const uint32_t size = entry.location.stored_size;
+    return size > 0 && size <= block_size && !is_fragment_key(entry.hash);
+  });
+}
+
 Task<Result<HashPage>> LocalStore::list_fragments(uint64_t first_key, uint64_t last_key) {
   return components_->finder.list_keys(
       {first_key, last_key}, [](const IndexEntry& entry) { return is_fragment_key(entry.hash); });

@@ -17,7 +17,8 @@ inline constexpr rpc::Method put_unused_fragment_method{0x0325};
 inline constexpr rpc::Method list_fragments_method{0x0326};
 inline constexpr rpc::Method check_locators_method{0x032a};
 inline constexpr rpc::Method apply_drop_lists_method{0x0330};
-inline constexpr rpc::Method drop_locators_method{0x0331};
+inline constexpr rpc::Method drop_unused_method{0x0331};
+inline constexpr rpc::Method list_small_objects_method{0x0333};
 inline constexpr rpc::Method discard_fragments_method{0x0332};
 
 // Its key is the hash for an object, a locator key, or zero if another writer has claimed the hash.
@@ -40,6 +41,11 @@ struct InventoryHeader {
   // The node is a member, and has compared the group since its start, its last loss and the
   // group's last change. It has all its marks, and all its fragments but the unrecoverable ones.
   uint64_t is_synchronized = 0;
+};
+
+struct SmallObjectListHeader {
+  uint64_t last_key = 0;      // The hashes that follow are complete through this sort key.
+  uint64_t record_count = 0;  // Of the whole node.
 };
 
 // A used fragment was put or probed during gc_epoch. The node lacks an unrecoverable one, and may

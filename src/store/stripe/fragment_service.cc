@@ -44,7 +44,8 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   add_handler(read_ranges_method, &FragmentService::read_ranges);
   add_handler(list_fragments_method, &FragmentService::list_fragments);
   add_handler(apply_drop_lists_method, &FragmentService::apply_drop_lists);
-  add_handler(drop_locators_method, &FragmentService::drop_locators);
+  add_handler(drop_unused_method, &FragmentService::drop_unused);
+  add_handler(list_small_objects_method, &FragmentService::list_small_objects);
 }
 
 FragmentService::Response FragmentService::find_copies(bool should_claim, Request& request) {
@@ -263,7 +264,43 @@ FragmentService::Response FragmentService::apply_drop_lists(Request& request) {
   co_return BufferChain();
 }
 
-FragmentService::Response FragmentService::drop_locators(Request& request) {
+FragmentService::Response FragmentService::list_small_objects(Request& request) {
+  constexpr size_t min_hash_count = 1024, max_page_count = 64;
+  constexpr int partition_shift = 64 - partition_bit_count;
+  ByteReader reader(request.payload);
+  const auto range = reader.read<InventoryRange>();
+  if (!reader.is_valid() || range.first_key > range.last_key)
+    co_return absl::InvalidArgumentError("the request does not have a range of keys");
+  SmallObjectListHeader header{.record_count = store_.get_usage().object_count};
+  std::vector<Hash> hashes;
+  size_t page_count = 0;
+  for (uint64_t key = range.first_key;
+       hashes.size() < min_hash_count && page_count < max_page_count; key = header.last_key + 1) {
+    const PartitionIndex partition = key >> partition_shift;
+    header.last_key = key | UINT64_MAX >> partition_bit_count;
+    const NodeId owner_id =
+        placement_.get_table()->entries[partition].owners[partition % copy_count];
+    if (owner_id == request.header.node_id) {
+      co_await yield_if_due(Priority::marking);
+      VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
+                                co_await store_.list_small_objects(partition, key));
+      ++page_count;
+      hashes.insert(hashes.end(), page.hashes.begin(), page.hashes.end());
+      if (page.next_cursor) header.last_key = *page.next_cursor - 1;
+    }
+    if (header.last_key >= range.last_key) break;
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<bool> is_used,
+                            co_await store_.find_used(hashes, request.header.gc_epoch));
+  ByteWriter writer;
+  writer.write(header);
+  for (size_t index = 0; index < hashes.size(); ++index) {
+    if (!is_used[index]) writer.write(hashes[index]);
+  }
+  co_return BufferChain{writer.to_buffer()};
+}
+
+FragmentService::Response FragmentService::drop_unused(Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(auto keys, parse_array<Hash>(request.payload));
   if (std::ranges::any_of(keys, is_fragment_key))
     co_return absl::InvalidArgumentError("a key of the request is a fragment key");

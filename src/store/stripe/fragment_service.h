@@ -37,8 +37,11 @@ class FragmentService {
   Response list_fragments(Request& request);
   // Loads a group's drop lists, and drops the fragments of their verdicts.
   Response apply_drop_lists(Request& request);
-  // Drops the locators that were neither put nor probed during the request's epoch.
-  Response drop_locators(Request& request);
+  // Drops the locators and objects that were neither put nor probed during the request's epoch.
+  Response drop_unused(Request& request);
+  // Lists the objects that may be copied blocks, except those that a put has used in the epoch. The
+  // owners of a partition agree on one of them, and the others list nothing.
+  Response list_small_objects(Request& request);
 
   // Claims the hashes that copies lacks, and adds to it those that were already claimed.
   void claim_hashes(std::span<const Hash> hashes, std::vector<FoundCopy>& copies);

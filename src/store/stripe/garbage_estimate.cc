@@ -6,8 +6,6 @@ namespace varve::store {
 
 namespace {
 
-constexpr size_t sample_block_count = 128;
-
 // Finding a block's copies reads an index page, and few stripes have duplicates. So the rest of a
 // sample is looked up only if there is a duplicate among this many of its blocks.
 size_t get_initial_lookup_count(const StripeSample& sample) {
@@ -25,10 +23,10 @@ struct SampledBlock {
 
 }  // namespace
 
-std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manifest,
+std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manifest, size_t count,
                                            Runtime& runtime) {
   std::vector<ManifestEntry> entries;
-  const size_t stride = std::max<size_t>(manifest.size() / sample_block_count, 1);
+  const size_t stride = std::max<size_t>(manifest.size() / count, 1);
   for (size_t index = 0; index + stride <= manifest.size(); index += stride) {
     entries.push_back(manifest[index + runtime.get_random() % stride]);
     std::swap(entries.back(), entries[runtime.get_random() % entries.size()]);

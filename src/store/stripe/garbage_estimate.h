@@ -14,8 +14,8 @@ struct StripeSample {
   std::vector<ManifestEntry> entries;
 };
 
-// Returns evenly spread entries of manifest, in random order.
-std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manifest,
+// Returns about count evenly spread entries of manifest, in random order.
+std::vector<ManifestEntry> sample_manifest(std::span<const ManifestEntry> manifest, size_t count,
                                            Runtime& runtime);
 
 // Shares of the bytes of a stripe.

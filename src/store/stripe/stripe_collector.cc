@@ -15,6 +15,11 @@ namespace {
 constexpr size_t stripes_per_estimate = 64;
 // An estimate takes six round trips in series.
 constexpr size_t max_concurrent_estimate_count = 4;
+// The bounds of StripeCollection::max_garbage_ratio.
+constexpr double min_ratio = 0.1, max_ratio = 0.5;
+constexpr size_t sample_block_count = 128, screening_block_count = 32;
+// A stripe at max_garbage_ratio of one half passes this share of it in 19 of 20 screenings.
+constexpr double screening_threshold = 0.7;
 constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
@@ -24,6 +29,12 @@ constexpr Duration min_age_of_used_stripe = 1min;
 Task<bool> may_store_have_lost_objects(meta::NodeContext context) {
   const Result<LedgerSnapshot> snapshot = co_await read_current_ledger(context);
   co_return !snapshot.ok() || may_have_lost_objects(snapshot->table, snapshot->ledger);
+}
+
+// Returns the share of a stripe's space that copying its survivors frees. It is negative if they
+// would take more space in their new layout.
+double compute_freed_ratio(double garbage_ratio, double expansion, double put_expansion) {
+  return 1 - (1 - garbage_ratio) * put_expansion / expansion;
 }
 
 }  // namespace
@@ -57,7 +68,6 @@ std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId
 // Stripes are compacted at half garbage, so that they average about 30%, and a block is copied
 // about once in its lifetime.
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
-  constexpr double min_ratio = 0.1, max_ratio = 0.5;
   if (is_thorough || usage.is_full) return min_ratio;
   // The ratio reaches its minimum before clients run out of space.
   const uint64_t free_bytes = subtract_saturating(usage.headroom_bytes, usage.fold_reserve_bytes);
@@ -164,7 +174,8 @@ Task<Status> StripeCollector::collect_selection(Selection selection) {
       break;
     }
     const std::vector<StripeId> ids = list_candidates(*table, selection, page);
-    co_await select_victims(table, page, ids);
+    const std::vector<StripeId> screened_ids = co_await screen_stripes(*table, page, ids);
+    co_await select_victims(table, page, screened_ids);
     if (selection.ids.empty()) progress_time_ = context_.runtime.get_monotonic_time();
     stripes_since_cursor_ += ids.size();
     if (selection.ids.empty() && stripes_since_cursor_ >= collection_.min_stripes_per_cursor) {
@@ -201,7 +212,8 @@ std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& tab
 }
 
 Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
-    const PartitionTable& table, const InventoryPage& page, std::span<const StripeId> ids) {
+    const PartitionTable& table, const InventoryPage& page, std::span<const StripeId> ids,
+    Precision precision) {
   std::vector<Estimate> estimates;
   const auto slices = split_into_slices(ids, stripes_per_estimate);
   const auto estimate_slice = [&](size_t slice_index) -> Task<Status> {
@@ -210,13 +222,24 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
     const auto add_sample = [&](size_t index) -> Task<Status> {
       const StripeId id = slice[index];
       const StripeInventory& inventory = page.stripes.at(id);
+      const StripeCode code = table.groups[id.group_index].code;
+      std::bitset<max_stripe_width> indexes = ~0ULL;
+      size_t count = is_subject_to_erasure(id) ? SIZE_MAX : sample_block_count;
+      if (precision == Precision::screening) {
+        // Blocks are in disk order, so garbage is clustered, and each cycle looks elsewhere.
+        const uint64_t first_index = context_.runtime.get_random() % code.data_count;
+        indexes.reset().set(first_index);
+        if (code.data_count >= 6)
+          indexes.set((first_index + code.data_count / 2) % code.data_count);
+        count = screening_block_count;
+      }
       const Result<StripeManifest> manifest =
-          co_await manifests_.read_manifests(id, table.groups[id.group_index].code, inventory);
+          co_await manifests_.read_manifests(id, code, inventory, indexes);
       record_error(id, manifest.status());
-      if (manifest.ok())
-        samples.push_back(
-            {id, inventory.is_used, manifest->size(),
-             is_subject_to_erasure(id) ? *manifest : sample_manifest(*manifest, context_.runtime)});
+      if (manifest.ok()) {
+        samples.push_back({id, inventory.is_used, manifest->size(),
+                           sample_manifest(*manifest, count, context_.runtime)});
+      }
       co_await yield_if_due(Priority::marking);
       co_return Status();
     };
@@ -230,15 +253,42 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
   };
   (co_await for_each_concurrently(slices.size(), max_concurrent_estimate_count, estimate_slice))
       .IgnoreError();
-  sampled_stripe_count_ += estimates.size();
+  if (precision == Precision::full) sampled_stripe_count_ += estimates.size();
   std::ranges::sort(estimates, {}, &Estimate::id);
   co_return estimates;
+}
+
+Task<std::vector<StripeId>> StripeCollector::screen_stripes(const PartitionTable& table,
+                                                            const InventoryPage& page,
+                                                            std::vector<StripeId> ids) {
+  if (ids.empty() || collection_.max_garbage_ratio < max_ratio || collection_.erasure)
+    co_return ids;
+  const StripeGroup& group = table.groups[ids.front().group_index];
+  if (table.needs_narrowing(group) || can_free_full_member(placement_, peers_, group))
+    co_return ids;
+  const auto decodable_ids = std::ranges::partition(
+      ids, [&](StripeId id) { return !page.stripes.at(id).is_decodable(group.code); });
+  const std::vector<Estimate> estimates =
+      co_await estimate_stripes(table, page, decodable_ids, Precision::screening);
+  ids.erase(decodable_ids.begin(), ids.end());
+  const double put_expansion = estimate_put_expansion(placement_, peers_);
+  for (const auto& [id, garbage] : estimates) {
+    const double ratio = garbage.dead_ratio + garbage.duplicate_ratio;
+    const double freed_ratio = compute_freed_ratio(ratio, get_expansion(group.code), put_expansion);
+    if (std::max(ratio, freed_ratio) > screening_threshold * collection_.max_garbage_ratio) {
+      ids.push_back(id);
+    } else {
+      ++sampled_stripe_count_;
+    }
+  }
+  co_return ids;
 }
 
 Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> table,
                                        const InventoryPage& page, std::span<const StripeId> ids) {
   std::vector<StripeCompactor::Victim> victims;
-  const std::vector<Estimate> estimates = co_await estimate_stripes(*table, page, ids);
+  const std::vector<Estimate> estimates =
+      co_await estimate_stripes(*table, page, ids, Precision::full);
   const auto is_undecodable = [&](StripeId id) {
     return !page.stripes.at(id).is_decodable(table->groups[id.group_index].code);
   };
@@ -259,8 +309,7 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
   const double put_expansion = estimate_put_expansion(placement_, peers_);
   // Returns the garbage_ratio of a Victim, and whether it justifies copying the stripe.
   const auto evaluate_garbage = [&](double garbage_ratio, double expansion) {
-    // Negative if the survivors would take more space in their new layout than the stripe does.
-    const double freed_ratio = 1 - (1 - garbage_ratio) * put_expansion / expansion;
+    const double freed_ratio = compute_freed_ratio(garbage_ratio, expansion, put_expansion);
     // The parity that a wider code would save counts as garbage.
     garbage_ratio = std::max(garbage_ratio, freed_ratio);
     return std::pair(garbage_ratio,
@@ -285,9 +334,11 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
       if (is_due && !is_victim && !inventory.is_used) record_error(id, page.status);
     }
     if (!is_victim) continue;
-    victims.push_back({table, id, inventory, garbage_ratio,
-                       /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
-                       /*may_lose_new_copies=*/may_be_lost(id) && may_lack_objects});
+    victims.push_back(
+        {table, id, inventory, garbage_ratio,
+         /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
+         /*may_lose_new_copies=*/may_be_lost(id) && may_lack_objects,
+         /*has_duplicates=*/garbage.duplicate_ratio > 0 || !inventory.is_decodable(group.code)});
   }
   co_await compactor_.add_victims(std::move(victims));
 }

@@ -60,6 +60,7 @@ class StripeCollector {
     StripeId id;
     GarbageEstimate garbage;
   };
+  enum class Precision : uint8_t { screening, full };
   // Stripes of one group: those of ids in range, or all in range if ids is empty.
   struct Selection {
     InventoryRange range;
@@ -78,7 +79,11 @@ class StripeCollector {
   // Omits the stripes whose manifests are unreadable, and records their errors.
   Task<std::vector<Estimate>> estimate_stripes(const PartitionTable& table,
                                                const InventoryPage& page,
-                                               std::span<const StripeId> ids);
+                                               std::span<const StripeId> ids, Precision precision);
+  // Omits the stripes that are far from being victims, judged by one or two fragments. Garbage that
+  // is only in the others waits for a later cycle, so it omits none unless space is plentiful.
+  Task<std::vector<StripeId>> screen_stripes(const PartitionTable& table, const InventoryPage& page,
+                                             std::vector<StripeId> ids);
   Task<> select_victims(std::shared_ptr<const PartitionTable> table, const InventoryPage& page,
                         std::span<const StripeId> ids);
 

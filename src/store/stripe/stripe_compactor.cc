@@ -71,20 +71,18 @@ bool has_net_gain(const StripeCompactor::Victim& victim, const StripeManifest& m
   return static_cast<double>(survivor_bytes) * put_expansion <= static_cast<double>(freed_bytes);
 }
 
-// Once the stripes are dropped, only a report of its node can reveal the loss of a new copy.
-Task<Status> put_and_record(ObjectStore& store, std::vector<EncodedObject> survivors, GcEpoch epoch,
-                            Priority priority) {
+}  // namespace
+
+// Once the old copies are dropped, only a report of its node can reveal the loss of a new copy.
+Task<Status> put_and_record(ObjectStore& store, std::vector<EncodedObject> blocks,
+                            ObjectClass object_class, GcEpoch epoch, Priority priority) {
   const PutSession initial_session = store.get_put_session();
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await store.put(std::move(survivors), ObjectClass::block, epoch, priority));
+  VARVE_CO_RETURN_IF_ERROR(co_await store.put(std::move(blocks), object_class, epoch, priority));
   if (!is_rule_enforced("stripe.drop_follows_recorded_offsets")) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(const PutSession session, co_await store.record_durable_offsets());
   if (session == initial_session) co_return Status();
-  co_return absl::UnavailableError(
-      "a store node may have lost the new copies of a stripe's blocks");
+  co_return absl::UnavailableError("a store node may have lost the new copies of some blocks");
 }
-
-}  // namespace
 
 // Puts avoid a full node even at the cost of a narrower code, so widening alone cannot free it.
 bool can_free_full_member(const PlacementView& placement, const StorePeers& peers,
@@ -302,6 +300,7 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
   stripe.reason = survivors.empty() ? "dead" : "garbage";
   if (!survivors.empty() && victim.table->needs_narrowing(group)) stripe.reason = "narrowing";
   if (!victim.inventory.is_decodable(group.code)) stripe.reason = "undecodable";
+  batch.needs_lookups |= victim.has_duplicates && !survivors.empty();
   if (victim.may_hold_lost_blocks || (victim.may_lose_new_copies && !survivors.empty())) {
     batch.stripes.pop_back();
     std::ranges::move(survivors, std::back_inserter(batch.survivors));
@@ -365,8 +364,10 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
                           has_space_for_narrowing(placement_, peers_, /*byte_count=*/0));
   if (frees_space || has_space ||
       (!batch.stripes.empty() && std::ranges::all_of(batch.stripes, frees_member))) {
-    status = co_await put_and_record(store_, std::move(batch.survivors), request_.gc_epoch,
-                                     frees_space ? Priority::compaction : Priority::fold);
+    status = co_await put_and_record(
+        store_, std::move(batch.survivors),
+        batch.needs_lookups ? ObjectClass::block : ObjectClass::moved_block, request_.gc_epoch,
+        frees_space ? Priority::compaction : Priority::fold);
   }
   if (absl::IsResourceExhausted(status)) (frees_space ? space_error_ : narrowing_error_) = status;
   co_return is_rule_enforced("stripe.drop_follows_copies") ? status : Status();
@@ -413,7 +414,7 @@ Task<> StripeCompactor::finish_batch(Batch batch) {
       co_await attempt_each_concurrently(stripes_by_list.size(), max_worker_count, finish_stripes);
   // Otherwise the next sweep finds the locators obsolete.
   if (status.ok())
-    co_await fragments_.send_keys(request_, drop_locators_method, batch.obsolete_locator_keys);
+    co_await fragments_.send_keys(request_, drop_unused_method, batch.obsolete_locator_keys);
 }
 
 }  // namespace varve::store

@@ -19,6 +19,10 @@ struct StripeCompactionResult {
 bool can_free_full_member(const PlacementView& placement, const StorePeers& peers,
                           const StripeGroup& group);
 
+// Puts blocks, and succeeds once a store node that lost a new copy would report that.
+Task<Status> put_and_record(ObjectStore& store, std::vector<EncodedObject> blocks,
+                            ObjectClass object_class, GcEpoch epoch, Priority priority);
+
 // Compacts stripes in the background, those with the most garbage first. They enter a drop list,
 // their marked blocks are put again, and a verdict has their fragments dropped.
 // Thread: owned by one event loop.
@@ -34,6 +38,8 @@ class StripeCompactor {
     // The holders of the absent fragments may be running on empty directories. If they return to
     // their own, this stripe is whole again, and the new copies of its live blocks are lost.
     bool may_lose_new_copies = false;
+    // Otherwise the sample had none, and the survivors are written without a look-up.
+    bool has_duplicates = true;
     // A member has not responded. It drops its fragment when it returns, which frees no space now.
     bool has_absent_member = false;
     std::shared_ptr<const DropList> list{};  // Set by add_victims.
@@ -69,6 +75,7 @@ class StripeCompactor {
     size_t block_count = 0;
     uint64_t stored_bytes = 0;    // Of the stripes, with their parity.
     bool has_duplicates = false;  // Survivors with another copy, whose put takes no space.
+    bool needs_lookups = false;
   };
 
   // Lists the victims again, at members that have loaded their list. No put can use one afterwards.
