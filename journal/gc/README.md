@@ -9,6 +9,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [Screening stripes, and turning copies into stripes](decisions/cheaper-collection.md) | 2027-01-10 | current |
 | [When a collection cycle starts](decisions/collection-schedule.md) | 2027-01-08 | current |
 | [Erasing purged data](decisions/erasure.md) | 2027-01-10 | current |
 | [Garbage collection](decisions/garbage-collection.md) | 2027-01-08 | current |

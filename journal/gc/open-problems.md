@@ -19,6 +19,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - `cluster scrub` looks up every reference inside a cycle, which delays collection by about 14 h at full scale.
 - [Repair](../store/decisions/repair-rate.md#balanced-sources-and-a-window) computes to 4.9 h, without margin, from one run in which fragments of realistic size took only 18 s. On 15 and 16 rented machines
   it sent 51 and 59 MB/s per node, not 75, with p99 at 2.0 and 1.6 times, not 1.25. With three copies it sends 24.
-- A node that restarts with empty devices computes to 120 h, since it alone receives its locators. A join during a repair makes the choice of sources uniform again.
+- A join during a repair makes the choice of sources uniform again.
 - An [aged cluster](../store/decisions/compaction.md#where-the-aged-cost-is) costs 1.30 times the CPU of a young one with three copies, and about 1.55 with stripes, not 1.25. With stripes its p99 is about 1.6 times.
 - A sender that restarts probes its partitions again from their start. The time left omits the narrowing of stripes, and overestimates fragments until the first is restored.

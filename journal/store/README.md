@@ -17,6 +17,7 @@ Generated by `scripts/index-journal`.
 | [No periodic work follows the number of packs](decisions/pack-list-in-ranges.md) | 2027-01-10 | current |
 | [Reading stripes](decisions/reading-stripes.md) | 2027-01-09 | current |
 | [One record of redundancy](decisions/redundancy-ledger.md) | 2027-01-10 | current |
+| [Repairing dense nodes](decisions/repair-of-dense-nodes.md) | 2027-01-10 | current |
 | [Repair with a guaranteed rate](decisions/repair-rate.md) | 2027-01-08 | current |
 | [Small locators](decisions/small-locators.md) | 2027-01-09 | current |
 | [Packs, index and sweep of a store node](decisions/store-packs-and-index.md) | 2027-01-08 | current |
@@ -32,6 +33,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [What held the space under faults](measurements/space-under-faults.md) | 2027-01-09 | recorded |
+| [zstd in the fold, or for survivors](measurements/zstd.md) | 2027-01-10 | recorded |
 | [What stripes gain and cost](measurements/stripes-measurements.md) | 2027-01-08 | superseded |
 
 ## Bugs

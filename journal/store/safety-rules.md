@@ -46,6 +46,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `stripe.group_change_prevents_drop` | `store_cluster`: `VerdictDropsNothingAfterAChangeOfItsGroup` | [drop-lists](decisions/drop-lists.md) |
 | | `stripe.absent_member_needs_synchronized_quorum` | `store_cluster`: `StripeIsKeptUnlessEnoughMembersAreSynchronized` | [drop-lists](decisions/drop-lists.md) |
 | | `stripe.used_locator_is_kept` | `store_cluster`: `LateRequestDropsNoLocatorThatAPutHasUsed` | [drop-lists](decisions/drop-lists.md) |
+| | `stripe.conversion_precedes_drop` | `store_cluster`: `CopiesStayIfTheStripeCannotBeWritten` | [cheaper-collection](../gc/decisions/cheaper-collection.md) |
 | | `stripe.members_merge_marks` | `store_cluster`: `RolledBackMemberRegainsItsMark` | [stripes](decisions/stripes.md) |
 | | `stripe.drop_follows_copies` | `store_cluster`: `StripeIsKeptIfItsSurvivorsCannotBePut` | [stripes](decisions/stripes.md) |
 | | `stripe.absence_needs_every_node` | `store_cluster`: `FragmentsAreKeptAndReadsWaitForThreeLostMembers` | [stripes](decisions/stripes.md) |

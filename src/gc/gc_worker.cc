@@ -6,6 +6,7 @@
 #include "gc/owner_lookup.h"
 #include "runtime/cross_thread.h"
 #include "store/mark.h"
+#include "store/stripe/copy_converter.h"
 
 namespace varve::gc {
 
@@ -86,6 +87,13 @@ Task<Result<GcStripeResponse>> GcWorker::collect_stripes(StripeJob job) {
   if (!is_whole_share) lookup_status = absl::AbortedError("a collector has failed");
   erasure_result_ = {epoch, collector.get_unerased_ids()};
   if (!lookup_status.ok()) erasure_result_->unerased_ids = lookup_status;
+  if (status.ok() && replaced_ids.empty() && !job.erasure) {
+    store::CopyConverter converter(services_.context, services_.placement, services_.peers,
+                                   services_.store,
+                                   {epoch, find_live_blocks, request.is_thorough()});
+    if (const Status error = co_await converter.convert_copies(); !error.ok())
+      spdlog::warn("some blocks stay copies: gc_epoch={} error={}", epoch, error);
+  }
   const store::StripeCompactionResult& result = collector.get_result();
   spdlog::info(
       "gc stripe collection ended gc_epoch={} sampled_stripes={} dropped_stripes={} "

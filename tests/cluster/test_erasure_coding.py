@@ -84,6 +84,22 @@ def test_stripes_begin_when_a_fourth_node_joins(start_cluster):
     assert read_export(cluster.nodes[4].address, "replicated") == contents
 
 
+def test_collection_moves_copies_into_stripes(cluster):
+    switch_layout(cluster, "--no-erasure-coding")
+    contents = os.urandom(SIZE)
+    assert write_disk(cluster, "replicated", contents) > 3
+    switch_layout(cluster, "--erasure-coding")
+
+    def try_convert_copies():
+        cluster.run("cluster", "gc")
+        return cluster.get_status()["stored_bytes"] < 2.3 * SIZE
+
+    wait_until(try_convert_copies, "the copies became stripes")
+    for node_id in (1, 2):
+        cluster.nodes[node_id].kill()
+    assert read_export(cluster.nodes[3].address, "replicated") == contents
+
+
 def test_stripes_are_narrowed_after_a_removal_and_survive_two_more_losses(start_cluster):
     cluster = start_cluster("--erasure-coding")
     contents = os.urandom(SIZE)

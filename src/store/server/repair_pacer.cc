@@ -16,8 +16,8 @@ constexpr double decrease_factor = 0.8, increase_factor = 1.1;
 }  // namespace
 
 void RepairPacer::record_work(MonotonicTime now, double source_bytes) {
-  target_bytes_per_second_ = std::max(source_bytes / (options_.repair_duration / 1.0s),
-                                      options_.min_target_bytes_per_second);
+  target_bytes_per_second_ = std::max<double>(source_bytes / (options_.repair_duration / 1.0s),
+                                              options_.min_target_bytes_per_second);
   work_time_ = now;
 }
 
