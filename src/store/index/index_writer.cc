@@ -16,6 +16,9 @@ constexpr size_t max_memtable_pack_count = 128;
 // Puts wait while a shard has more runs.
 constexpr size_t max_run_count_per_shard = 32;
 constexpr size_t max_concurrent_load_count = 8;
+// Flushes and merges go on without a manifest whose save takes longer. The previous one stays
+// valid, with its runs and a longer replay.
+constexpr Duration manifest_timeout = 1s;
 // A purge is due when the runs are sized for this many entries per live object.
 constexpr double max_entries_per_object = 1.2;
 
@@ -70,6 +73,8 @@ Task<Status> IndexWriter::load_runs(PackId first_unknown_pack) {
 Task<Status> IndexWriter::reset() {
   const Semaphore::Permit merge_lock = co_await merge_mutex_.acquire();
   const Semaphore::Permit flush_lock = co_await flush_mutex_.acquire();
+  // A manifest that is being saved names the runs that this removes.
+  const Semaphore::Permit manifest_lock = co_await manifest_mutex_.acquire();
   state_.active_memtable = IndexState::create_memtable(options_);
   state_.frozen_memtable.reset();
   for (IndexRuns& runs : state_.shards) runs.clear();
@@ -182,8 +187,25 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexWriter::write_run(uint32_t shard_in
   co_return run;
 }
 
-Task<Status> IndexWriter::save_manifest() {
+Task<Status> IndexWriter::request_manifest() {
+  const bool is_queued = queued_manifest_save_.has_value();
+  const Future<Status> outcome =
+      is_queued ? *queued_manifest_save_ : queued_manifest_save_.emplace();
+  if (!is_queued) tasks_.spawn(run_manifest_save(outcome));
+  if (Scheduler::get_current().get_monotonic_time() >= manifest_deadline_) co_return Status();
+  const Status status = co_await run_with_timeout(manifest_timeout, outcome.wait_for_value());
+  co_return absl::IsDeadlineExceeded(status) ? Status() : status;
+}
+
+Task<> IndexWriter::run_manifest_save(Future<Status> outcome) {
   const Semaphore::Permit lock = co_await manifest_mutex_.acquire();
+  queued_manifest_save_.reset();
+  manifest_deadline_ = Scheduler::get_current().get_monotonic_time() + manifest_timeout;
+  outcome.set_value(co_await save_manifest());
+  manifest_deadline_ = MonotonicTime::max();
+}
+
+Task<Status> IndexWriter::save_manifest() {
   Manifest manifest{.shard_count = options_.index_shard_count,
                     .first_unindexed_pack = first_unindexed_pack_};
   for (const IndexRuns& runs : state_.shards) {
@@ -255,7 +277,7 @@ Task<Status> IndexWriter::flush_memtable() {
   first_unindexed_pack_ = first_active_pack_;
   publish_change();
   // The previous manifest stays valid, with a longer replay.
-  co_return ignore_full_device(co_await save_manifest());
+  co_return ignore_full_device(co_await request_manifest());
 }
 
 IndexRuns IndexWriter::select_next_merge() const {
@@ -303,7 +325,7 @@ Task<Status> IndexWriter::replace_runs(IndexRuns inputs, uint64_t max_entry_coun
   }
   if (*output != nullptr) runs.push_back(*std::move(output));
   publish_change();
-  co_return co_await save_manifest();
+  co_return co_await request_manifest();
 }
 
 Task<Status> IndexWriter::purge_dead_entries() {
@@ -321,6 +343,8 @@ Task<Status> IndexWriter::purge_dead_entries() {
     // The rebuild that damage causes leaves out the dead entries too.
     if (!status.ok()) co_return absl::IsDataLoss(status) ? Status() : status;
   }
+  // The replaced runs are removed when the last requested save has ended.
+  const Semaphore::Permit lock = co_await manifest_mutex_.acquire();
   co_return Status();
 }
 

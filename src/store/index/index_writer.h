@@ -55,6 +55,10 @@ class IndexWriter {
   // Returns null if source adds no entry.
   Task<Result<std::shared_ptr<IndexRun>>> write_run(uint32_t shard_index, uint64_t max_entry_count,
                                                     RunSource source);
+  // Has the manifest saved in the background. Waits for that only while saves are quick, since the
+  // table that precedes it takes gigabytes during the sweep of a large store.
+  Task<Status> request_manifest();
+  Task<> run_manifest_save(Future<Status> outcome);
   Task<Status> save_manifest();
   void publish_change();
 
@@ -76,6 +80,8 @@ class IndexWriter {
   std::vector<RunFile> obsolete_runs_;  // Removed after the next manifest is durable.
   std::vector<RunFile> unsynced_runs_;  // Their directory entries may not be durable.
   IndexSize run_size_;
+  std::optional<Future<Status>> queued_manifest_save_;      // It has not read the runs yet.
+  MonotonicTime manifest_deadline_ = MonotonicTime::max();  // Of the running save.
   Status flush_status_;
   Status merge_status_;
   Condition has_freed_space_;

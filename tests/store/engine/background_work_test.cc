@@ -101,5 +101,36 @@ TEST_F(BackgroundWorkTest, CompactionYieldsOnlyWhileItFreesMoreThanIsPut) {
   EXPECT_LT(measure_compaction(800), yielding_duration * 2 / 3);
 }
 
+// Each pack is in a table file of its own, so saving the table takes far longer than a flush.
+TEST(SlowTableTest, PutsGoOnWhileTheManifestWaitsForTheTable) {
+  constexpr uint64_t pack_count = 500;
+  LocalStoreHarness harness;
+  ASSERT_OK(harness.start());
+  const ObjectNumbers dropped_numbers = make_number_range(0, 2 * pack_count, 2);
+  for (const uint64_t number : dropped_numbers) {
+    harness.store->skip_to_pack(PackId{static_cast<uint32_t>(256 * number)});
+    ASSERT_OK(harness.put({number, number + 1, 100'000 + number}));
+    ASSERT_OK(
+        harness.run(harness.store->drop(get_numbered_hashes({100'000 + number}), harness.epoch)));
+    ASSERT_OK(harness.run(harness.store->save_deletion_marks()));
+  }
+  harness.disk.get_options().latency = {20ms, 20ms};
+  ASSERT_OK(harness.run(harness.store->drop(get_numbered_hashes(dropped_numbers), harness.epoch)));
+  const auto read_manifest = [&] {
+    const auto& contents = harness.disk.get_contents(harness.disk.list_files("manifest-").front());
+    return std::string(to_string_view(contents.read(0, contents.get_size())));
+  };
+  const std::string initial_manifest = read_manifest();
+  const ObjectNumbers new_numbers =
+      make_number_range(10'000, 10'000 + 6 * harness.options.memtable_entry_count);
+  for (const uint64_t first : make_number_range(10'000, new_numbers.back(), 32)) {
+    ASSERT_OK(harness.put(make_number_range(first, first + 32)));
+  }
+  EXPECT_TRUE(read_manifest() == initial_manifest);
+  ASSERT_OK(harness.restart_after_power_loss());
+  EXPECT_OK(harness.verify_present(new_numbers));
+  EXPECT_OK(harness.verify_present(make_number_range(1, 2 * pack_count, 2)));
+}
+
 }  // namespace
 }  // namespace varve::store
