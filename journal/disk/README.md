@@ -25,6 +25,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [How far the fold is from its floor](measurements/floor-of-the-fold.md) | 2027-01-10 | recorded |
 | [What a write costs after its acknowledgement](measurements/fold-cost.md) | 2027-01-09 | recorded |
 | [`restore-many` of 2,000 disks](measurements/restore-many.md) | 2027-01-10 | recorded |
 
