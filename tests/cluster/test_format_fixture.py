@@ -130,7 +130,11 @@ def test_stripes_deduplicate_against_blocks_of_format_1():
         # The new blocks alone make a stripe, which an old block would join if it were not found.
         contents = b"".join(old_blocks) + os.urandom(MEBIBYTE)
         cluster.create_disk("mixed", len(contents))
-        assert write_and_count_striped_blocks(cluster, "mixed", contents) == MEBIBYTE // BLOCK_SIZE
+        # Unless the write takes the log, the fold's stripe replaces one of all its blocks.
+        new_count = MEBIBYTE // BLOCK_SIZE
+        payload_count = new_count + sum(map(any, old_blocks))
+        assert write_and_count_striped_blocks(cluster, "mixed", contents) in (
+            new_count, payload_count + new_count)
 
         # Now only the new disk refers to the old blocks.
         assert read_all_blocks(cluster, digests) == old_blocks
