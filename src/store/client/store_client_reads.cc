@@ -158,13 +158,10 @@ void StoreClient::find_cached_locations(std::span<const Hash> hashes,
       hashes, [&](size_t index, const FragmentRange& locator) { hints[index] = locator; });
 }
 
+// On the loop of delegate_, each request would wait behind the puts of a fast writer.
 Task<Result<std::vector<LocationHint>>> StoreClient::locate_blocks(std::vector<Hash> hashes) {
   if (!may_store_hints()) co_return std::vector<LocationHint>();
-  if (delegate_ == nullptr) co_return co_await fetcher_.locate_runs(hashes);
-  co_return co_await run_on(delegate_->context_.runtime, *delegate_tasks_,
-                            [delegate = delegate_, hashes = std::move(hashes)]() mutable {
-                              return delegate->locate_blocks(std::move(hashes));
-                            });
+  co_return co_await fetcher_.locate_runs(hashes);
 }
 
 }  // namespace varve::store
