@@ -51,7 +51,9 @@ AGED = (f"--workload fleet --disks {{disk_count}} --queue-depth 128 --disk-size 
 SCENARIOS = {
     "mixed": Scenario(f"{PRODUCTION} --rate 5000"),
     "mixed-heavy": Scenario(f"{PRODUCTION} --rate 15000", gateway_count=14),
-    "mixed-aged": Scenario(f"{PRODUCTION} --rate 2500 --overwrite-percent 100", is_aged=True),
+    # With more filled data, the stored bytes would still grow at the end of the run.
+    "mixed-aged": Scenario(f"{PRODUCTION} --rate 2500 --fill-size 4M --overwrite-percent 100",
+                           is_aged=True),
     "writes": Scenario(f"{SMALL_WRITES} --rate {{rate}}", cache_size=None),
     # 750 writes per second and gateway, as on 2,000 hypervisors with 1.5 M in all.
     "writes-small-gateways": Scenario(f"{SMALL_WRITES} --rate 37500", 50, cache_size=None),
