@@ -17,4 +17,8 @@ The scan of the map begins with one group of 16 extents per layer, doubles its b
 
 **Measured,** once, on four cores of a busy machine: 29.3 s against 7.4 s from qemu-nbd, or 4 times. Each request still waits for the confirmation of a read; the rest was not profiled.
 
-**Tests.** `CountsAPartlyZeroUnitAsData`, `EverySequenceIsExactAcrossFoldsTakeoversAndRestores`, `ScanOfAFragmentedMapEndsSoonAfterTheRequestedRuns` and `ReportsAllocation`.
+**Short holes.** A request took 0.13 ms through a gateway and 0.03 ms from qemu-nbd, and `qemu-img convert` sends five per hole, so only fewer requests could reach twice its time. After 1,024 holes under 64 KiB, a connection's
+requests for one extent therefore report such holes as data, which the specification allows. The disk with 20,000 blocks then took 11.3 s against 5.6 s, once. With 10,000 blocks most holes are longer, and it still took 4 times as long (9.1 s against 2.3).
+A limit of 256 KiB would cover that disk too, but a mirror without `detect-zeroes` would allocate up to 64 times the data; 64 KiB is what a qcow2 target allocates anyway.
+
+**Tests.** `LongWalkByOneExtentGetsShortHolesAsDataAndOtherRequestsStayExact`, `CountsAPartlyZeroUnitAsData`, `EverySequenceIsExactAcrossFoldsTakeoversAndRestores`, `ScanOfAFragmentedMapEndsSoonAfterTheRequestedRuns` and `ReportsAllocation`.
