@@ -17,7 +17,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - The fold, the store and etcd [still cost](../disk/measurements/fold-cost.md) about 30 µs per write, not half of that.
 - Disks that hold the same data at different addresses [do not share their maps](../history/decisions/shared-hash-pages.md#limits), so such an upgrade of 64 disks computes to 2.4 times that of one, not 1.2.
 - [Aged, on 16 machines](decisions/default-layout.md#aged-on-sixteen-machines), stripes cost 12 to 18% more CPU time than copies. With copies, the write p99 exceeds 90 ms about every eighth second, for an unknown reason.
-- Cold random reads cost more than from copies, and a block whose locator is not cached takes two round trips.
+- Cold random reads cost more than from copies, and a block that has neither a cached locator nor a valid [hint](decisions/location-hints.md) takes two round trips. Nothing refreshes a stale hint.
 - A 2+2 stripe without garbage is widened only by `cluster gc` or when space is short.
 - While a member of a stripe is down, its blocks are stored again instead of deduplicated.
 - A partial stripe that exists when its group changes, or when all its members restart, stays until every lost node is removed.
