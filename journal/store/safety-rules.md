@@ -53,7 +53,6 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A put's mark on a stripe survives rollbacks and handoffs. | `stripe.put_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringItsProbes` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.retirement_spans_no_restart` | `store_cluster`: `DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.used_stripe_is_kept` | `store_cluster`: `RetirementFindsMarksOfMembersThatLackedTheirFragments` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
-| | `stripe.inventory_needs_two_rounds` | `store_cluster`: `RetirementFindsMarksThatMoveInAHandoff` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.partial_listing_needs_synchronized_members` | `store_cluster`: `SuccessorsAwaitFormerMembersThatAreDown` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | A put leaves three locators of an unretired stripe. | `stripe.retired_fragment_fails_probe` | `store_cluster`: `PutDoesNotRelyOnARetiredStripe` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |
 | | `stripe.found_locator_is_replicated` | `store_cluster`: `RetainedBlockKeepsThreeLocatorsThroughTheSweep` | [stripe-losses-and-leaks](decisions/stripe-losses-and-leaks.md) |

@@ -144,6 +144,11 @@ TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfMembersThatAreThenReplaced
 TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirement) {
   expect_rule_is_necessary("stripe.retirement_spans_no_restart", "lacks redundancy", [] {
     DeadStripeCluster cluster(/*has_separate_owners=*/true);
+    // Each member publishes its pack list, so that the rollbacks lose only marks. A loss of data
+    // would change the table, which ends a listing too.
+    for (const NodeId id : cluster.members) VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+    VARVE_RETURN_IF_ERROR(cluster.wait_and_check_redundancy(cluster.blocks));
+    cluster.begin_saved_epoch();
     simulator::SimulatedNetwork& network = cluster.get_network();
     std::map<NodeId, Snapshot> snapshots;
     for (const NodeId id : cluster.members) snapshots.emplace(id, cluster.take_snapshot(id));
@@ -170,6 +175,7 @@ TEST(StripeMarkRulesTest, DuplicateSurvivesRollbacksOfAllMembersDuringTheRetirem
     for (size_t step = 0; step < order.size(); ++step) {
       const NodeId id = order[step];
       const auto block_id = cluster.roll_back_node(id, snapshots.at(id));
+      snapshots.insert_or_assign(id, cluster.take_snapshot(id));
       network.unblock(request_block_ids[id]);
       cluster.run_for(100ms);
       if (step + 1 < cluster.members.size()) hold_requests(id);
@@ -293,8 +299,7 @@ Status collect_during_handoff(size_t blocked_count) {
 }
 
 TEST(StripeMarkRulesTest, RetirementFindsMarksThatMoveInAHandoff) {
-  expect_rule_is_necessary("stripe.inventory_needs_two_rounds", "lacks redundancy",
-                           [] { return collect_during_handoff(/*blocked_count=*/4); });
+  EXPECT_OK(collect_during_handoff(/*blocked_count=*/4));
   EXPECT_OK(collect_during_handoff(/*blocked_count=*/5));
 }
 
