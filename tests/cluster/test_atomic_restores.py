@@ -14,6 +14,7 @@ import pytest
 from local_cluster import (BINARY, DEFAULT_SIGNALS_PREFIX, MEBIBYTE, TIMEOUT, LocalCluster,
                            wait_until)
 from nbd_client import NbdClient
+from test_node_start import replace_node_setting
 from test_reused_names import create_written_disk, read_start
 
 pytestmark = pytest.mark.xdist_group("atomic_restores")
@@ -55,9 +56,13 @@ def start_restore_many(cluster, directory, lines):
             [*DEFAULT_SIGNALS_PREFIX, BINARY, "disk", "restore-many", write_list(directory, lines),
              "--in-place", "--json"],
             stdout=output, stderr=subprocess.PIPE, env=cluster.environment) as process:
-        operation_id = json.loads(process.stderr.readline())["operation"]
-        wait_until(lambda: get_state(cluster, operation_id), "the operation began")
-        yield process, operation_id
+        try:
+            operation_id = json.loads(process.stderr.readline())["operation"]
+            wait_until(lambda: get_state(cluster, operation_id), "the operation began")
+            yield process, operation_id
+        except BaseException:
+            process.kill()  # Popen would wait for it without a timeout.
+            raise
 
 
 def find_executor(cluster, operation_id):
@@ -101,8 +106,13 @@ def test_interrupted_restore_many_reports_its_final_outcome(cluster, tmp_path, s
 def test_each_signal_cancels_a_restore_many_that_cannot_commit(start_cluster, tmp_path):
     cluster = start_cluster(thread_count=1)
     cluster.create_disk("source", MEBIBYTE)
-    for node_id in (3, 4, 5):  # The new head needs three copies.
+    # The new head needs three store nodes, and a change of etcd three nodes of any role.
+    for node_id in (1, 2):
+        cluster.run("node", "drain", node_id, "--wait")
         cluster.nodes[node_id].kill()
+        replace_node_setting(cluster, "roles", ["server", "log"], node_id)
+        cluster.start()
+    cluster.nodes[3].kill()
     for signal_number in (signal.SIGHUP, signal.SIGINT, signal.SIGTERM):
         with start_restore_many(cluster, tmp_path, ["new-0=source@0"]) as (process, _):
             process.send_signal(signal_number)

@@ -10,12 +10,12 @@ from nbd_client import NbdClient
 from test_device_faults import LoopDevice, enter_mount_namespace, needs_mounts, wait_for_reason
 
 
-def replace_node_setting(cluster, name, value):
-    """Sets one key in the table of node 1."""
+def replace_node_setting(cluster, name, value, node_id=1):
     config_path = cluster.directory / "cluster.toml"
-    head, table, tail = config_path.read_text().split("[[node]]\n", 2)
-    table = f"{name} = {json.dumps(value)}\n" + re.sub(f"(?m)^{name} = .*\n", "", table)
-    config_path.write_text("[[node]]\n".join((head, table, tail)))
+    tables = config_path.read_text().split("[[node]]\n")
+    tables[node_id] = (f"{name} = {json.dumps(value)}\n"
+                       + re.sub(f"(?m)^{name} = .*\n", "", tables[node_id]))
+    config_path.write_text("[[node]]\n".join(tables))
 
 
 def read_start_error(cluster):
