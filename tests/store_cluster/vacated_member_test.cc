@@ -51,7 +51,7 @@ Repair repair_node(uint64_t capacity_bytes, bool is_wiped) {
   }
   cluster.run_for(30s);
   EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
-  EXPECT_NEAR(count_partitions(cluster.read_table()), partition_count * copy_count / 16, 10);
+  EXPECT_NEAR(count_partitions(cluster.read_table()), partition_count * copy_count / 16.0, 10);
   EXPECT_GT(cluster.find_store(wiped_id)->get_usage().object_count, 0);
   return repair;
 }
