@@ -12,6 +12,8 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - With five nodes on one virtual disk, the p99 at 37,500 writes/s is [7 to 9 ms](measurements/work-per-tick.md#what-makes-the-p99), not 5.
 - The production benchmark's p50 is 0.4 to 0.9 ms [higher than in af1c1a6](../bench/measurements/figures-of-ef09c84.md). The p99.9 of `database` writes was [higher too](../bench/measurements/figures-of-aa17c5d.md),
   and has not been compared since [the gateway's pauses](../runtime/measurements/latency-outliers.md) were shortened.
-- `WriteClassifier` ignores flush and FUA. A client that waits for random writes, with pauses or a varying depth, waits for ticks.
 - The first read after a second without reads can wait for one period.
 - Ticks were measured only on one host. Clocks that differ by over 0.5 ms should cost shared syncs, and nothing else.
+- At two writes per period, [ticks double the median latency without a measured gain](bugs/overwrites-look-like-a-journal.md). The threshold needs alternating runs on a quiet machine.
+- A lone writer still makes four loops poll, for about 1 ms of CPU time per write. Without polling its median was 0.69 ms instead of 0.48. Polling only on the owner has not been measured.
+- The periods of 1.4 and 0.7 ms above 40 writes per batch, and one disk's highest rate, have not been measured since the tick follows the number of writes.
