@@ -56,6 +56,7 @@ Generated by `scripts/index-journal`.
 | [A gateway asked only its first successor](bugs/first-successor.md) | 2027-01-09 | fixed |
 | [A fold over a very slow link never completed](bugs/fold-fails-on-slow-link.md) | 2027-01-09 | fixed |
 | [A client of a rate-limited disk forced folds without limit](bugs/forced-folds-outside-limits.md) | 2027-01-09 | fixed |
+| [A held disk serves its former state after the restore has committed](bugs/held-disk-serves-former-state.md) | 2027-01-10 | fixed |
 | [A long log or export failed after a collection or a crash](bugs/history-read-loses-its-state.md) | 2027-01-09 | fixed |
 | [The health was `ok` after a check of three losses that a stopped node had made inconclusive](bugs/inconclusive-check-is-forgotten.md) | 2027-01-09 | fixed |
 | [A gateway restarted the reads of a rate-limited past state](bugs/limited-past-state-restarts.md) | 2027-01-09 | fixed |

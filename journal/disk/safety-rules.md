@@ -16,6 +16,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A fold probes every member before it relies on an unfolded stripe. | `stripe.put_probes_every_fragment` | `disk`: `FoldReplacesAStripeOfWhichAMemberHasLostItsFragment` | [payload-stripes](decisions/payload-stripes.md) |
 | A fold discards no stripe that may have a locator. | `disk.discard_needs_private_stripe` | `disk`: `FoldDiscardsNoStripeThatACycleHasPublished` | [payload-stripes](decisions/payload-stripes.md) |
 | A held disk accepts no write, under any owner. | `disk.hold_blocks_writes` | `disk`: `HeldDiskAcceptsNoWrite` | [atomic-operations](decisions/atomic-operations.md) |
+| A held disk answers no read. | `disk.hold_blocks_reads` | `disk`: `OwnerThatHasMissedTheCommitServesNoFormerState` | [held-disk-serves-former-state](bugs/held-disk-serves-former-state.md) |
 | Whoever finds a hold waits for the operation's decision. | `disk.reader_waits_for_decision` | `disk`: `ClientOfAHeldDiskWaitsForTheDecision` | [atomic-operations](decisions/atomic-operations.md) |
 | After the timeout, the operation is aborted before a hold ends. | `disk.abort_precedes_release` | `disk`: `OwnerAbortsBeforeItGivesUpOnADelayedDecision` | [atomic-operations](decisions/atomic-operations.md) |
 | A hold is repeated at the next owner of its disk. | `disk.hold_is_repeated_at_next_owner` | `disk`: `HoldIsRepeatedAtTheNextOwner` | [atomic-operations](decisions/atomic-operations.md) |

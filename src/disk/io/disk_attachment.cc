@@ -247,7 +247,15 @@ class DiskAttachment final : public ReadingAttachment {
     co_return is_confirmed ? Status() : absl::UnavailableError("this server has been fenced");
   }
 
+  // The operation that holds the disk may have committed, and been reported, before this server
+  // learns of that. The caller repeats the read.
+  Status check_no_hold() const {
+    if (!disk_.is_held() || !is_rule_enforced("disk.hold_blocks_reads")) return {};
+    return absl::UnavailableError("an operation holds the disk");
+  }
+
   Task<Result<BufferChain>> try_read(ByteRange range) override {
+    VARVE_CO_RETURN_IF_ERROR(check_no_hold());
     const log::PendingConfirmation confirmation = stream_.writer->request_confirmation();
     const size_t max_patch_count = max_patches_per_block * range.get_block_count();
     std::optional<Semaphore::Permit> fragmented_read_permit;
@@ -279,6 +287,7 @@ class DiskAttachment final : public ReadingAttachment {
 
   Task<Result<std::vector<exports::AllocationExtent>>> try_get_allocation(
       ByteRange range, size_t max_extent_count) override {
+    VARVE_CO_RETURN_IF_ERROR(check_no_hold());
     const log::PendingConfirmation confirmation = stream_.writer->request_confirmation();
     const size_t max_count =
         std::clamp(max_extent_count, min_allocation_patch_count, max_allocation_patch_count);

@@ -38,8 +38,8 @@ template <typename T, typename... Arguments>
 Task<Result<T>> ReadingAttachment::retry_request(
     Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange, Arguments...), uint64_t offset,
     uint64_t length, Arguments... arguments) {
-  VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
   for (int missing_object_count = 0;;) {
+    VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
     VARVE_CO_RETURN_IF_ERROR(get_close_reason());
     Result<T> result =
         co_await (this->*attempt)(ByteRange::from_length(offset, length), arguments...);

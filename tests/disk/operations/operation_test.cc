@@ -260,6 +260,31 @@ TEST(OperationRuleTest, HeldDiskAcceptsNoWrite) {
                            write_during_holds);
 }
 
+TEST(OperationRuleTest, OwnerThatHasMissedTheCommitServesNoFormerState) {
+  expect_rule_is_necessary("disk.hold_blocks_reads", "former state", [] {
+    OperationCluster cluster;
+    cluster.start_operation(OperationCluster::make_default_request());
+    cluster.hold_decision();
+    const TestClient client = cluster.get_client(0);
+    cluster.get_network().block(
+        {{&cluster.get_host(client.node_index), &cluster.get_etcd().get_host()}});
+    cluster.release_commits();
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.get_operation().state(), OperationRecord::COMMITTED);
+    const auto read_disk = [&]() -> Task<Status> {
+      VARVE_CO_ASSIGN_OR_RETURN(const BufferChain bytes,
+                                co_await client.get_attachment().read(0, block_size));
+      const bool is_restored =
+          to_string_view(concatenate_buffers(bytes)) == OperationCluster::make_text("a", "first");
+      co_return is_restored ? Status() : absl::DataLossError("a read returned the former state");
+    };
+    BackgroundTask read(cluster.get_node(client.node_index).call(read_disk()));
+    cluster.run_for(1s);
+    cluster.get_network().unblock_all();
+    return read.wait_for_result(cluster);
+  });
+}
+
 TEST(OperationRuleTest, CommitFencesTheClientsOfItsDisks) {
   expect_rule_is_necessary("disk.intent_revokes_attachments", "has overwritten",
                            write_during_holds);
