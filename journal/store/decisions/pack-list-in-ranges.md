@@ -35,4 +35,4 @@ The pack table records which packs have changed. The list applies those in slice
 
 ## What still follows the size
 
-A sweep changes the deletion bitmaps of all packs, and the next save of the index manifest waits for all of them: up to 8 KiB per pack. That is device time, not loop time.
+A sweep changes the deletion bitmaps of all packs, and each save of the index manifest first rewrites them: up to 8 KiB per pack. That is device time, not loop time, and [no put waits for it](store-threads.md#what-was-built).
