@@ -43,7 +43,8 @@ whose connections always move. A young figure of over 10 probably includes a cyc
 | ... the other store loops | | | 25.9, 17.0, 16.9 |
 | aged: MB/s of one fully busy owner, computed | 90, 140, 168 | 124, 161, 133 | 174, 216, 245 |
 
-With one thread, the gain is within the noise. Four threads leave the owner about 0.6 of its aged time, and cost about a fifth more in all, at this low load, where the product would not move connections.
+With one thread, the gain is within the noise. Four threads leave the owner about 0.6 of its aged time, and cost about a fifth more in all, at this low load, where the product would not move connections. An idle node takes 67 MiB with four threads and 58 MiB with one.
+The two builds did not yet inline the sweep's filter tests into its AVX2 loop.
 
 `local_store_benchmark` with 4 M objects on tmpfs isolates the engine's changes, which were not measured one by one. User time in µs per object, in three alternating pairs:
 
