@@ -24,6 +24,7 @@ Generated by `scripts/index-journal`.
 | [Packs, index and sweep of a store node](decisions/store-packs-and-index.md) | 2027-01-08 | current |
 | [Store placement and repair](decisions/store-placement-and-repair.md) | 2027-01-08 | current |
 | [The store's put path and background work](decisions/store-put-path.md) | 2027-01-08 | current |
+| [Store threads instead of shards](decisions/store-threads.md) | 2027-01-10 | current |
 | [The last loss and the leaks of stripes](decisions/stripe-losses-and-leaks.md) | 2027-01-09 | current |
 | [Review of stripes and saved marks](decisions/stripes-review.md) | 2027-01-08 | current |
 | [Erasure-coded stripes](decisions/stripes.md) | 2027-01-08 | current |
@@ -76,6 +77,7 @@ Generated by `scripts/index-journal`.
 | [A third empty directory was accepted after an interrupted start](bugs/refill-guard-misses-interrupted-start.md) | 2027-01-09 | fixed |
 | [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | fixed |
 | [Repair filled a half-empty cluster until writes failed](bugs/repair-fills-the-cluster.md) | 2027-01-10 | fixed |
+| [A repair put crossed the floor of the clients' space](bugs/repair-put-crosses-floor.md) | 2027-01-10 | fixed |
 | [Fragments that a lost node brought back were not collected](bugs/returned-fragments-stay.md) | 2027-01-09 | fixed |
 | [A scrub before the removal of three lost nodes left the health `ok`](bugs/scrub-before-removal-hides-loss.md) | 2027-01-09 | fixed |
 | [A scrub blamed intact parity fragments](bugs/scrub-blames-intact-parity.md) | 2027-01-09 | fixed |

@@ -39,8 +39,8 @@ PartitionSet select_partitions(const Subscription& subscription, const Partition
 
 // By its own filter, each owner would keep different garbage, which scrubs and repairs would copy
 // to the others. Requiring all three filters would let one faulty filter delete every copy.
-[[gnu::always_inline]] inline bool is_marked_by_majority(Mark mark, bool is_marked_locally,
-                                                         std::span<const MarkFilter> peer_filters) {
+[[gnu::always_inline, gnu::flatten]] inline bool is_marked_by_majority(
+    Mark mark, bool is_marked_locally, std::span<const MarkFilter> peer_filters) {
   if (peer_filters.size() != 2 || peer_filters[0].may_contain(mark) == is_marked_locally) {
     return is_marked_locally;
   }
@@ -54,11 +54,10 @@ struct MarkedEntry {
 
 // Sets results for entries, which belong to the partition of the filters, and adds the marks that
 // filter contains to found_marks.
-[[gnu::always_inline]] inline void test_marks(std::span<const IndexEntry> entries, GcEpoch epoch,
-                                              const MarkFilter& filter,
-                                              std::span<const MarkFilter> peer_filters,
-                                              MarkFilter& found_marks,
-                                              std::span<MarkedEntry> results) {
+[[gnu::always_inline, gnu::flatten]] inline void test_marks(
+    std::span<const IndexEntry> entries, GcEpoch epoch, const MarkFilter& filter,
+    std::span<const MarkFilter> peer_filters, MarkFilter& found_marks,
+    std::span<MarkedEntry> results) {
   for (size_t index = 0; index < entries.size(); ++index) {
     results[index].mark = compute_mark(entries[index].hash, epoch);
   }
