@@ -299,6 +299,44 @@ TEST(TokenTest, RevocationReachesANodeThatHasCachedTheToken) {
   EXPECT_THAT(cluster.call({"GET", acme, "", token, "", 1}), HasStatus(401));
 }
 
+Task<Result<std::string>> issue_token_with_late_body(ApiCluster& cluster, std::string token) {
+  const std::string body = R"({"name": "successor", "role": "admin"})";
+  const std::string header = fmt::format(
+      "POST {}/tokens HTTP/1.1\r\nAuthorization: Bearer {}\r\nContent-Length: {}\r\n\r\n", acme,
+      token, body.size());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto socket, co_await cluster.get_driver().connect(
+                                                   cluster.get_host(0).get_name() + ":10815"));
+  BufferChain header_chain{Buffer::copy_from(to_bytes(header))};
+  VARVE_CO_RETURN_IF_ERROR(co_await socket->send(std::move(header_chain)));
+  co_await sleep_for(1s);
+  TestRequest revocation{"DELETE", acme + "/tokens/admin-1"};
+  const TestResponse response = co_await cluster.send_request(std::move(revocation));
+  EXPECT_THAT(response, HasStatus(200));
+  co_await sleep_for(1s);
+  BufferChain body_chain{Buffer::copy_from(to_bytes(body))};
+  VARVE_CO_RETURN_IF_ERROR(co_await socket->send(std::move(body_chain)));
+  const Buffer buffer = Buffer::allocate(kibibyte);
+  std::string received;
+  while (received.find('\r') == std::string::npos) {
+    VARVE_CO_ASSIGN_OR_RETURN(const size_t size, co_await socket->receive(buffer));
+    if (size == 0) co_return absl::UnavailableError("the connection ended before the status line");
+    received += to_string_view(buffer.get_span().first(size));
+  }
+  co_return received;
+}
+
+TEST(TokenTest, TokenThatIsRevokedBeforeItsBodyArrivesIssuesNoOther) {
+  expect_rule_is_necessary("api.credential_is_checked_after_the_body", "the revoked token", [] {
+    ApiCluster cluster;
+    const std::string token = cluster.issue_token("acme", "admin");
+    VARVE_ASSIGN_OR_RETURN(const std::string response,
+                           cluster.run(issue_token_with_late_body(cluster, token)));
+    if (response.starts_with("HTTP/1.1 401") && cluster.count_keys("tokens/acme/") == 0)
+      return Status();
+    return make_error(StatusCode::kInternal, "the revoked token got the response '{}'", response);
+  });
+}
+
 TEST(TokenTest, TokenIsNotStoredAndIssuesNoStrongerOne) {
   ApiCluster cluster;
   const auto issue = [&](const std::string& token, nlohmann::json request) {

@@ -12,6 +12,7 @@
 #include "api/service/project_limiter.h"
 #include "base/parse.h"
 #include "base/project_name.h"
+#include "base/safety_rule.h"
 #include "disk/catalog/projects.h"
 #include "http/http_server.h"
 #include "rpc/revocation_list.h"
@@ -162,10 +163,11 @@ class ApiServer::Pipeline {
     Semaphore::Permit slot;
     if (limiter != nullptr) {
       VARVE_CO_ASSIGN_OR_RETURN(slot, co_await limiter->admit_request());
-      // The token may have been revoked during the wait.
-      VARVE_CO_RETURN_IF_ERROR(co_await authenticate(request));
     }
     VARVE_CO_ASSIGN_OR_RETURN(const std::string body, co_await read_json_body(request, endpoint));
+    // The credential may have been revoked during the wait for the slot or for the body.
+    if (is_rule_enforced("api.credential_is_checked_after_the_body"))
+      VARVE_CO_RETURN_IF_ERROR(co_await authenticate(request));
     VARVE_CO_ASSIGN_OR_RETURN(const auto message, parse_request(match, body));
     VARVE_CO_ASSIGN_OR_RETURN(const disk::ProjectRecord project,
                               co_await find_project(principal, match));
