@@ -219,7 +219,10 @@ Task<Status> Node::listen_and_join_etcd() {
   co_await metadata_journal_->load_files();
   VARVE_CO_RETURN_IF_ERROR(co_await start_listener(
       server, options_.get_listening_address(options_.record.control_address())));
-  VARVE_CO_RETURN_IF_ERROR(co_await metadata_journal_->wait_until_etcd_is_recovered());
+  if (Status status = co_await metadata_journal_->wait_until_etcd_is_recovered(); !status.ok()) {
+    log_handover_ = options_.log.handover;  // This process has not opened the log.
+    co_return status;
+  }
   control_loop_.get_tasks().spawn(fail_after(watch_for_recovery()));
   if (environment_.join_etcd) VARVE_CO_RETURN_IF_ERROR(co_await environment_.join_etcd());
   co_await rollback_check_->wait_until_etcd_is_accepted();
@@ -228,9 +231,10 @@ Task<Status> Node::listen_and_join_etcd() {
 
 Task<Status> Node::watch_for_recovery() {
   const Status status = co_await metadata_journal_->watch_for_recovery();
-  if (!is_ready_ || !log_loop_) co_return status;
+  if (!log_loop_) co_return status;
   const auto stop_log = [this]() -> Task<Result<log::LogHandover>> {
-    co_return log_node_->stop_for_restart();
+    // The next process ignores the received handover if this one has registered a start.
+    co_return log_node_ ? log_node_->stop_for_restart() : options_.log.handover;
   };
   log_handover_ = (co_await run_with_timeout(log_stop_timeout, log_loop_->call(stop_log)))
                       .value_or(log::LogHandover());

@@ -77,6 +77,29 @@ TEST(EtcdRecoveryTest, RunningClientLosesNothingWithEtcdAndTwoNodes) {
   }
 }
 
+// A repeated command has this effect too, since an interrupted recovery continues on its node.
+TEST(EtcdRecoveryTest, SecondRecoveryDuringTheRestartDelaysNoTakeover) {
+  RecoveryCluster cluster;
+  const auto client = cluster.connect_to_disk("a").value();
+  ASSERT_OK(cluster.write_block(*client, 0));
+  cluster.get_etcd().lose_data();
+  cluster.run_for(100ms);
+  ASSERT_OK(cluster.write_block(*client, 1));
+  for (const size_t index : {3, 4}) cluster.get_host(index).cut_power();
+  ASSERT_OK(cluster.run(cluster.recover_etcd(cluster.get_host(0))));
+  std::set<size_t> running_indexes{0, 1, 2};
+  ASSERT_TRUE(cluster.run_until([&] {
+    std::erase_if(running_indexes,
+                  [&](size_t index) { return !cluster.get_host(index).is_running(); });
+    return running_indexes.empty();
+  }));
+  cluster.get_etcd().lose_data();
+  cluster.run_for(5s);
+  ASSERT_OK(cluster.run(cluster.recover_etcd(cluster.get_host(0))));
+  ASSERT_OK(cluster.write_block(*client, 2));
+  EXPECT_OK(cluster.check_blocks(*client, 3));
+}
+
 // Three nodes are rolled back while they restart, so no remaining node has the last write.
 TEST(EtcdRecoveryTest, LogThatIsRolledBackDuringTheRestartProvesNoAbsence) {
   expect_rule_is_necessary("log.handover_checks_position", "is wrong", []() -> Status {
