@@ -33,6 +33,12 @@ class DiskAdminTest : public testing::Test {
     for (const DiskRecord& record : page.records) names.insert(record.name());
     return names;
   }
+  // A page omits the records of other kinds, so only this makes a read of all records visible.
+  void add_unparsable_disk_record() {
+    meta::Transaction transaction;
+    transaction.put(get_disk_key(DiskId{1}), meta::Revision{}, "\xff");
+    ASSERT_TRUE(cluster_.run_admin(get_meta().commit(transaction))->is_applied);
+  }
 
   DiskCluster cluster_;
   DiskAdmin& admin_ = cluster_.get_admin();
@@ -64,6 +70,7 @@ TEST_F(DiskAdminTest, ImageIndexGainsEarlierImagesAndReadsNoOtherRecord) {
   EXPECT_THAT(list_names(DiskKind::image), ElementsAre("earlier", "later"));
   ASSERT_OK(cluster_.run_admin(admin_.delete_disk("earlier")));
   ASSERT_OK(cluster_.run_admin(admin_.purge_disk("earlier")));
+  add_unparsable_disk_record();
   EXPECT_THAT(list_names(DiskKind::image), ElementsAre("later"));
   EXPECT_EQ(cluster_.run_admin(get_meta().list(image_key_prefix))->entries.size(), 1);
 }
@@ -79,6 +86,7 @@ TEST_F(DiskAdminTest, DeletedCatalogSpansSeveralTransactionsAndReadsNoOtherRecor
   ASSERT_OK(cluster_.run_admin(admin_.purge_disk("deleted-2")));
   expected_names.erase("deleted-1");
   expected_names.erase("deleted-2");
+  add_unparsable_disk_record();
   cluster_.get_etcd().get_options().stale_read_probability = 1;
   EXPECT_EQ(list_names(DiskKind::deleted_disk), expected_names);
 }
