@@ -9,6 +9,7 @@ The linked entry says what happens without the rule.
 | A server confirms only once its connections have ended. | `control.revocation_awaits_connections` | `control`: `WaitsForASlowConnection` | [grant-revocation](decisions/grant-revocation.md) |
 | A read of a grant that a revocation overtakes counts as refused. | `control.revocation_covers_running_reads` | `control`: `CoversAHandshakeThatHasReadTheGrant` | [grant-revocation](decisions/grant-revocation.md) |
 | A token is checked by a read that is never stale. | `api.token_reads_are_current` | `api`: `RevokedTokenIsRefusedWithinASecondDespiteStaleReads` | [projects](decisions/projects-and-quotas.md) |
+| A request's credential is checked again once its JSON body has arrived. | `api.credential_is_checked_after_the_body` | `api`: `TokenThatIsRevokedBeforeItsBodyArrivesIssuesNoOther` | [independent test](../testing/measurements/independent-test-of-the-api-and-recovery.md) |
 | A quota counts the reservations of earlier changes. | `disk.quota_counts_reservations` | `api`: `ConcurrentCreationsOnAllNodesFillTheQuotaExactly` | [projects](decisions/projects-and-quotas.md) |
 | A project's deletion fails if a creation has begun since its check. | `disk.project_deletion_excludes_creations` | `api`: `DeletedProjectLeavesNoDiskBehind` | [projects](decisions/projects-and-quotas.md) |
 | The record of an API operation fixes the ids of its changes. | `api.record_fixes_change_ids` | `api`: `ResumedOperationAppliesNoStepAgain` | [http-api](../control/decisions/http-api.md) |
