@@ -153,11 +153,18 @@ def test_concurrent_removals_leave_a_copy_of_everything(start_cluster):
     node_ids = (4, 5, 6, 7)
     for node_id in node_ids:
         cluster.nodes[node_id].is_killed = True  # A removed node exits.
-    with ThreadPoolExecutor(len(node_ids)) as pool:
-        for node_id in node_ids:
-            pool.submit(cluster.run, "node", "remove", node_id, check=False)
-    assert get_states(cluster).count("lost") >= 2
-    assert read_export(cluster.nodes[1].address, "disk") == contents
+
+    def remove_nodes_concurrently():
+        """Returns the number of removed nodes, after checking the contents of the disk."""
+        with ThreadPoolExecutor(len(node_ids)) as pool:
+            for node_id in node_ids:
+                pool.submit(cluster.run, "node", "remove", node_id, check=False)
+        assert read_export(cluster.nodes[1].address, "disk") == contents
+        return get_states(cluster).count("lost")
+
+    # One removal can fail the other three: the removed node may be applying them, and they are
+    # refused while the members of a changed stripe group have yet to compare it.
+    wait_until(lambda: remove_nodes_concurrently() >= 2, "two nodes were removed")
 
 
 def test_scrub_verifies_and_gc_reclaims_a_purged_disk(start_cluster):
