@@ -38,9 +38,11 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [The soak's limits had been raised, and stripes exceed even those](bugs/soak-limits.md) | 2027-01-09 | open |
+| [The test of concurrent removals expected two to succeed at once](bugs/concurrent-removals-expect-two.md) | 2027-01-10 | fixed |
 | [A test waited for an etcd leader that it had removed](bugs/etcdctl-waits-for-removed-leader.md) | 2027-01-09 | fixed |
 | [The fault run passed with stalls of 108 s](bugs/fault-run-ignores-stalls.md) | 2027-01-09 | fixed |
 | [The simulation's liveness phase ignored the advice of a refusal](bugs/simulated-operator-ignores-refusal.md) | 2027-01-09 | fixed |
+| [The simulated loss of etcd kept a node off that its recovery needed](bugs/simulated-recovery-keeps-its-host-off.md) | 2027-01-10 | fixed |
 | [A history of the scheduled fault run ended `undecided`](bugs/undecided-history.md) | 2027-01-09 | fixed |
 | [The test of a failed device was unstable](bugs/unstable-failed-device-test.md) | 2027-01-09 | fixed |
 | [The fault run could not upgrade from 0.2.0](bugs/upgrade-run-assumes-version-1.md) | 2027-01-09 | fixed |

@@ -307,7 +307,7 @@ Task<> FaultInjector::stop_etcd(simulator::Host& /*host*/) {
 }
 
 // The other faults continue, so they interrupt recoveries, and keep nodes out of them.
-Task<> FaultInjector::lose_etcd(simulator::Host& /*host*/) {
+Task<> FaultInjector::lose_etcd(simulator::Host& host) {
   const auto version =
       meta::parse_version_record(cluster_.get_etcd().get_store().get(meta::cluster_version_key));
   // Until its removal, a replaced node and its replacement count as two missing nodes.
@@ -316,6 +316,8 @@ Task<> FaultInjector::lose_etcd(simulator::Host& /*host*/) {
   is_etcd_lost_ = true;
   cluster_.get_etcd().lose_data();
   while (is_etcd_lost_) {
+    // cut_all_power does not restart the host of an active fault, and the recovery may need it.
+    cluster_.start_node_if_stopped(host);
     co_await wait_for_fault_duration();
     const Status status = (co_await cluster_.recover_etcd(cluster_.draw_host())).status();
     spdlog::info("a recovery of etcd has ended: status={}", status);
