@@ -63,3 +63,4 @@ Generated by `scripts/index-journal`.
 | [`cluster audit --settle` denied a change whose record had been trimmed](bugs/settle-denies-trimmed-change.md) | 2027-01-09 | fixed |
 | [A node dropped the role `store` while it held fragments](bugs/store-role-dropped-with-fragments.md) | 2027-01-09 | fixed |
 | [Failed folds and restored copies in clusters with older nodes (no loss)](bugs/unexplained-errors-in-mixed-clusters.md) | 2027-01-09 | fixed |
+| [A rolling upgrade waited for a check that needs the upgrade](bugs/upgrade-waits-for-reference-check.md) | 2027-01-10 | fixed |

@@ -8,6 +8,7 @@
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
 #include "gc/unchecked_losses.h"
+#include "meta/cluster/membership.h"
 
 namespace varve::control {
 namespace {
@@ -262,8 +263,13 @@ class StatusBuilder {
     if (!record->damage().disks().empty()) {
       add_reason(Health::degraded, "{}", gc::describe_damage(record->damage()));
     } else if (const size_t count = partitions.count(); count > 0) {
-      add_reason(Health::degraded,
-                 "objects of {} partitions may be lost, and await a check of references", count);
+      // This release runs no check before the last node is upgraded, and that upgrade waits for the
+      // health ok. The check restores no copy, so it has no effect on how many nodes may be lost.
+      const bool awaits_upgrade = std::ranges::any_of(
+          observation_.nodes, [](const auto& node) { return meta::blocks_upgrade(node.second); });
+      add_reason(awaits_upgrade ? Health::ok : Health::degraded,
+                 "objects of {} partitions may be lost, and await a check of references{}", count,
+                 awaits_upgrade ? ", which follows the upgrade of the remaining nodes" : "");
     }
     if (const Status failure = gc::get_failure(*record); !failure.ok()) {
       add_reason(gc::is_damage(failure) ? Health::degraded : Health::ok,

@@ -16,6 +16,7 @@ ClusterObservation observe_healthy_cluster(uint32_t node_count = 5) {
   for (uint32_t number = 1; number <= node_count; ++number) {
     const NodeId id{number};
     observation.nodes[id].set_id(number);
+    observation.nodes[id].set_supported_version(get_value(meta::supported_cluster_version));
     observation.nodes[id].set_server_address("server");
     observation.nodes[id].set_store_address("store");
     observation.nodes[id].set_log_address("log");
@@ -105,6 +106,23 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
     EXPECT_EQ(status.health(), test_case.expected_health) << test_case.expected_reason;
     EXPECT_THAT(status.wait_reasons(), Contains(HasSubstr(test_case.expected_reason)));
   }
+}
+
+TEST(StatusSummaryTest, PendingReferenceCheckDoesNotBlockARollingUpgrade) {
+  ClusterObservation observation = observe_healthy_cluster(6);
+  observation.store->ledger.partitions[7].suspect_version = store::TableVersion{3};
+  meta::NodeRecord& previous_release_node = observation.nodes[NodeId{6}];
+  previous_release_node.set_supported_version(2);
+  const admin::ClusterStatus status = summarize_cluster(observation);
+  EXPECT_EQ(status.health(), "ok");
+  EXPECT_THAT(status.wait_reasons(), Contains(HasSubstr("follows the upgrade")));
+
+  observation.store->under_replicated_partition_count = 1;
+  EXPECT_EQ(summarize_cluster(observation).health(), "degraded");
+
+  observation.store->under_replicated_partition_count = 0;
+  previous_release_node.set_is_removed(true);
+  EXPECT_EQ(summarize_cluster(observation).health(), "degraded");
 }
 
 TEST(StatusSummaryTest, FullClusterWaitsForLostNodesOnlyIfItNeedsTheirDataOrRoles) {
