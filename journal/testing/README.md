@@ -27,6 +27,7 @@ Generated by `scripts/index-journal`.
 | [Independent check of cluster version 2](measurements/independent-check-version-2.md) | 2027-01-08 | recorded |
 | [Independent check of cluster version 3](measurements/independent-check-version-3.md) | 2027-01-10 | recorded |
 | [An independent test of operations, the rollback check and accepted losses](measurements/independent-test-of-operations.md) | 2027-01-10 | recorded |
+| [An independent test of payload stripes, drop lists and erasure](measurements/independent-test-of-payload-stripes.md) | 2027-01-10 | recorded |
 | [An independent test of the HTTP API, the recovery of etcd and dirty bitmaps](measurements/independent-test-of-the-api-and-recovery.md) | 2027-01-10 | recorded |
 | [An independent test of the redundancy ledger and durable offsets](measurements/independent-test-of-the-store.md) | 2027-01-10 | recorded |
 | [Repeating the runs that had failed](measurements/repeated-fault-runs.md) | 2027-01-09 | recorded |
