@@ -4,7 +4,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 ## Stripes
 
-- `erasure_coding` is [off by default](decisions/default-layout.md#the-condition-for-the-default) until its fault runs pass. The headline and the production tables were measured with it.
 - A scrub [restores garbage](../testing/measurements/fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
   The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](decisions/default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,

@@ -30,7 +30,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 - On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space.
 - A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout.
-- Any peer can keep reopening all 16,384 connection slots of a port, or occupy the metrics port's four threads. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
+- Any peer can keep reopening all 16,384 connection slots of an NBD or RPC port. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.
 - The status does not name undecodable stripes.
 - An empty store that an interrupted start of an older release gave an identity is refused as the third only after it has registered. A start that is admitted and then fails counts as one of the two until that node has run.
