@@ -39,6 +39,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [The soak's limits had been raised, and stripes exceed even those](bugs/soak-limits.md) | 2027-01-09 | open |
+| [A failed CI run did not name its test](bugs/ci-failure-without-a-name.md) | 2027-01-10 | fixed |
 | [The test of concurrent removals expected two to succeed at once](bugs/concurrent-removals-expect-two.md) | 2027-01-10 | fixed |
 | [A test waited for an etcd leader that it had removed](bugs/etcdctl-waits-for-removed-leader.md) | 2027-01-09 | fixed |
 | [The fault run passed with stalls of 108 s](bugs/fault-run-ignores-stalls.md) | 2027-01-09 | fixed |
