@@ -73,21 +73,14 @@ class FullClusterSimulationTest : public testing::TestWithParam<Parameters> {
     }));
   }
 
-  // Overwrites the first 4 MiB of "large" at 4 MiB per second.
-  Task<Status> overwrite_for(Duration duration) {
-    constexpr Duration write_interval = 62500us;
-    VARVE_CO_ASSIGN_OR_RETURN(const auto client, co_await connect_to_disk("large"));
-    Status status;
-    for (int64_t index = 0; index < duration / write_interval && status.ok(); ++index) {
-      const nbd::NbdRequest request{.command = nbd::NbdCommand::write,
-                                    .offset = static_cast<uint64_t>(index % 16) * write_size,
-                                    .length = write_size,
-                                    .payload = draw_bytes(write_size)};
-      status = (co_await client->call(request)).status();
-      co_await sleep_for(write_interval);
-    }
-    co_await client->disconnect();
-    co_return status;
+  // Sends write_count writes to the first 4 MiB of "large", without a pause between them.
+  Status overwrite_disk(size_t write_count) {
+    return cluster_.run(send_requests("large", write_count, [&](size_t index) {
+      return nbd::NbdRequest{.command = nbd::NbdCommand::write,
+                             .offset = index % 16 * write_size,
+                             .length = write_size,
+                             .payload = draw_bytes(write_size)};
+    }));
   }
 
   // Many copies of the same blocks make a large map, which each clone stores again.
@@ -201,12 +194,13 @@ TEST_P(FullClusterSimulationTest, DeletionAndExpiryBringWritesBack) {
   EXPECT_OK(cluster_.run(cluster_.check_health()));
 }
 
-// The writes outrun the schedule of collection, and the needed data takes a third of the space.
+// The writes total the capacity of all stores. They are not paced, so they fill the stores in about
+// the retention of 1 s, before which collection can free nothing.
 TEST_P(FullClusterSimulationTest, WritesWaitForCollection) {
   cluster_.run_for(10s);
   ASSERT_OK(create_disk("large", 1s));
   expect_rule_is_necessary("store.write_awaits_collection", "ENOSPC", [&] {
-    const Status status = cluster_.run(overwrite_for(20s));
+    const Status status = overwrite_disk(node_count * store_capacity_bytes / write_size);
     return absl::IsResourceExhausted(status) ? absl::UnknownError("a write got ENOSPC") : status;
   });
 }

@@ -96,24 +96,52 @@ TEST(FoldRollbackTest, NodeReportsTheRollbackOfAFoldOrACreation) {
   }
 }
 
+// The copies are checked before the read, whose read repair could restore them.
+Status fold_and_check_copies(RollbackScenario& cluster) {
+  VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
+  EXPECT_FALSE(cluster.has_reported_loss());
+  VARVE_RETURN_IF_ERROR(cluster.check_without_two_nodes());
+  return cluster.check_contents(0, "a", cluster.text);
+}
+
+// The victim's restart starts a fold, which may precede the end of the put session.
+Status roll_back_after_entry() {
+  RollbackScenario cluster;
+  VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
+  VARVE_RETURN_IF_ERROR(cluster.roll_back_store());
+  cluster.get_server_status();
+  VARVE_RETURN_IF_ERROR(cluster.check_contents(0, "a", cluster.text));
+  return fold_and_check_copies(cluster);
+}
+
+// The put session ends before the entry exists, and thus before its fold begins.
+Status roll_back_before_entry() {
+  RollbackScenario cluster;
+  store::ObjectStore& store = cluster.get_store(0);
+  const store::PutSession session = store.get_put_session();
+  const Buffer reference = cluster.store_text(cluster.client, cluster.text);
+  VARVE_RETURN_IF_ERROR(cluster.roll_back_store());
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.get_node(0).call(store.check_put_session())).status());
+  EXPECT_NE(store.get_put_session(), session);
+  VARVE_RETURN_IF_ERROR(cluster.write_reference(cluster.client, cluster.text, reference));
+  return fold_and_check_copies(cluster);
+}
+
+Status roll_back_before_takeover() {
+  RollbackScenario cluster;
+  VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
+  cluster.get_host(0).kill();
+  VARVE_RETURN_IF_ERROR(cluster.roll_back_store());
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_node(0)));
+  VARVE_RETURN_IF_ERROR(cluster.attach(0, "a").status());
+  return fold_and_check_copies(cluster);
+}
+
 TEST(FoldRollbackTest, FoldRestoresTheCopiesOfALargeWrite) {
-  for (const bool is_taken_over : {false, true}) {
-    expect_rule_is_necessary("disk.fold_probes_references_of_other_sessions", "store node has",
-                             [&]() -> Status {
-                               RollbackScenario cluster;
-                               VARVE_RETURN_IF_ERROR(cluster.write_stored_text());
-                               if (is_taken_over) cluster.get_host(0).kill();
-                               VARVE_RETURN_IF_ERROR(cluster.roll_back_store());
-                               if (is_taken_over)
-                                 VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_node(0)));
-                               // The check ends the session before the fold begins.
-                               if (!is_taken_over) cluster.get_server_status();
-                               VARVE_RETURN_IF_ERROR(cluster.check_contents(0, "a", cluster.text));
-                               VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
-                               EXPECT_FALSE(cluster.has_reported_loss());
-                               return cluster.check_without_two_nodes();
-                             });
-  }
+  constexpr std::string_view rule_name = "disk.fold_probes_references_of_other_sessions";
+  expect_rule_is_necessary(rule_name, "store node has", roll_back_before_entry);
+  expect_rule_is_necessary(rule_name, "store node has", roll_back_before_takeover);
+  EXPECT_OK(roll_back_after_entry());
 }
 
 TEST(FoldRollbackTest, LargeWriteIsDegradedFromARollbackUntilItsFold) {
