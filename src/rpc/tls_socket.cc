@@ -98,8 +98,11 @@ void TlsSocket::finish_handshake() {
   version_ = SSL_version(session);
   peer_certificate_.reset(SSL_get1_peer_certificate(session));
   if (!client_secret_ || !server_secret_) return;
+  // TlsRecordEncoder has no lower limit, which RFC 6066, 4, lets a client request.
+  const bool has_full_records = SSL_SESSION_get_max_fragment_length(SSL_get_session(session)) ==
+                                TLSEXT_max_fragment_length_DISABLED;
   if (std::unique_ptr<AesGcm> input_cipher = AesGcm::create();
-      input_cipher != nullptr && peer_certificate_ != nullptr &&
+      input_cipher != nullptr && peer_certificate_ != nullptr && has_full_records &&
       SSL_CIPHER_get_id(SSL_get_current_cipher(session)) == TLS1_3_CK_AES_128_GCM_SHA256) {
     const bool is_server = SSL_is_server(session) == 1;
     // A ticket would have used the first nonce of the server's key.

@@ -1,11 +1,16 @@
 """`cluster recover` rebuilds a lost etcd from the nodes, and loses no acknowledged write."""
 
+import contextlib
 import json
 import os
 import re
 import shutil
+import signal
 import subprocess
+import time
 from pathlib import Path
+
+import pytest
 
 from etcd_client import run_etcdctl
 from local_cluster import (BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, is_listening, run_program,
@@ -112,6 +117,20 @@ def test_former_members_that_return_change_nothing(cluster):
     assert read_export(cluster.nodes[2].address, "web") == contents
     wait_until(lambda: [member["state"] for member in read_status(cluster)["etcd_members"]]
                == ["up"] * 3 + ["down"] * 2, "only the new members were up")
+
+
+@pytest.mark.parametrize("arguments", [["reset-etcd"], ["recover", "--yes"]])
+def test_recovery_is_refused_for_an_etcd_that_stalls_briefly(cluster, arguments):
+    pids = [member["pid"] for member in cluster.get_status()["etcd_members"]]
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    process = cluster.spawn("refused", "cluster", *arguments)
+    time.sleep(3)  # Longer than one probe.
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGCONT)
+    assert process.wait(TIMEOUT) == 1
+    assert "etcd needs no recovery" in (cluster.scratch_directory / "refused.log").read_text()
 
 
 def test_recovery_is_refused_for_a_working_etcd_and_without_three_nodes(cluster):

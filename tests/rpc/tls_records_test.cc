@@ -176,9 +176,13 @@ class OpenSslPeerTest : public UringTest, public testing::WithParamInterface<Tls
     disable_session_resumption(context);
     SSL_CTX_set_info_callback(
         context, [](const SSL* session, int, int) { peer_session = const_cast<SSL*>(session); });
+    connect_peers();
+  }
+
+  void connect_peers() {
     SocketPair pair = create_socket_pair();
     peer_transport_ = pair.client.get();
-    peer_.emplace(context, GetParam(), std::move(pair.client), 3);
+    peer_.emplace(peer_context_.get(), GetParam(), std::move(pair.client), 3);
     std::optional<Result<SecuredSocket>> secured;
     Condition has_finished;
     TaskGroup tasks;
@@ -227,6 +231,12 @@ TEST_P(OpenSslPeerTest, ExchangesDataAcrossKeyUpdatesOfBothSides) {
     transfer_data(*peer_, *socket_, max_piece_size);
     transfer_data(*socket_, *peer_, max_piece_size);
   }
+}
+
+TEST_P(OpenSslPeerTest, KeepsToANegotiatedFragmentLength) {
+  SSL_CTX_set_tlsext_max_fragment_length(peer_context_.get(), TLSEXT_max_fragment_length_512);
+  connect_peers();
+  transfer_data(*socket_, *peer_, 5000);
 }
 
 TEST_P(OpenSslPeerTest, UpdatesItsKeyOnceOnRequest) {

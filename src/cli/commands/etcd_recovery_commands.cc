@@ -12,6 +12,7 @@ namespace varve::cli {
 namespace {
 
 constexpr Duration node_timeout = 10s;
+constexpr Duration min_outage_duration = 15s;
 constexpr Duration recovery_timeout = 1h;
 constexpr Duration restart_timeout = 60s;
 
@@ -70,6 +71,20 @@ Task<Result<meta::RecoverResponse>> request_recovery(Session& session, bool is_c
                        *ping_error);
 }
 
+// An election or a slow device can make a working etcd miss one probe.
+Task<Status> check_etcd_is_unused(Session& session) {
+  const MonotonicTime deadline = session.runtime.get_monotonic_time() + min_outage_duration;
+  for (; session.runtime.get_monotonic_time() < deadline; co_await sleep_for(1s)) {
+    const Result<meta::RecoverResponse> response =
+        co_await request_recovery(session, /*is_confirmed=*/false);
+    // The nodes need not run yet.
+    if (is_transient_error(response.status())) break;
+    VARVE_CO_RETURN_IF_ERROR(response);
+    if (response->is_etcd_in_use()) co_return absl::FailedPreconditionError(response->refusal());
+  }
+  co_return Status();
+}
+
 // Returns the health, once the cluster serves or restart_timeout has passed.
 Task<std::string> wait_for_restarted_nodes(Session& session) {
   const MonotonicTime deadline = session.runtime.get_monotonic_time() + restart_timeout;
@@ -112,6 +127,10 @@ void print_journals(const meta::RecoverResponse& response) {
 }
 
 Task<Status> run_recover(Session& session, const RecoverArguments& arguments) {
+  if (arguments.is_confirmed) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await run_with_progress("Asking the nodes", check_etcd_is_unused(session)));
+  }
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::RecoverResponse response,
       co_await run_with_progress(arguments.is_confirmed ? "Rebuilding etcd" : "Asking the nodes",
@@ -134,16 +153,6 @@ Task<Status> run_recover(Session& session, const RecoverArguments& arguments) {
                        response.source_node_id(), health);
   }
   print_result(session.is_json, result, text);
-  co_return Status();
-}
-
-Task<Status> check_etcd_is_unused(Session& session) {
-  const Result<meta::RecoverResponse> response =
-      co_await request_recovery(session, /*is_confirmed=*/false);
-  // The nodes need not run yet.
-  if (is_transient_error(response.status())) co_return Status();
-  VARVE_CO_RETURN_IF_ERROR(response);
-  if (response->is_etcd_in_use()) co_return absl::FailedPreconditionError(response->refusal());
   co_return Status();
 }
 
