@@ -19,6 +19,6 @@ Ticks also start at one write per period instead of two. They merge few batches 
 | 0857327 | 672; 188 | 3.5, 10.0 | 6.6, 3.4, 0.5 |
 
 **The counts fell, but the CPU time did not, and the latency rose.** The guess had been a fifth of the nodes' time. At two writes per period and stream, ticks merge few batches.
-With `min_entries_per_period` at 4, this load would not tick, and that of the symptom still would; that has not been run.
+With `min_entries_per_period` at 4, this load would not tick, and that of the symptom still would. [A later series](../../bench/measurements/figures-of-63d0095.md#when-ticks-start) compared both values on `mixed`, and kept 1.
 
 **Tests.** `TakesRandomWritesThatAreOverwrittenForAsynchronous`, `TickScheduleTest`.
