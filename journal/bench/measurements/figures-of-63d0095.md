@@ -23,11 +23,45 @@ Only the two builds of one series alternated, so figures of different series are
 |---|---|---|
 | `mixed` | 0.4 times de1f7e8's, then a p99 of 5 ms | **Both missed.** The medians are 589 + 133 µs and 7.8 ms. That is 0.75 times de1f7e8's [quietest run](repaired-benchmark.md#figures), 759 + 208, which did not alternate with it. |
 | 4 KiB writes at 37,500/s | 33 + 18 | not measured in these series |
-| 4 KiB with 30% reads | 115 + 55 | not measured in these series, so KI-63 stays listed |
+| 4 KiB with 30% reads | 115 + 55 | not measured in these series |
 | cold 4 KiB reads at depth 1 | 160 + 55 | not measured in these series |
 
 A series of all four scenarios, c5ae7aa against de1f7e8, gave no figures: the load generator failed in all three runs of both commits.
 `--load-generator` named de1f7e8's binary, which has neither `--corpus` nor the `production` workload. The option must name the newer binary.
+
+## 6c92919 alternating with de1f7e8
+
+The two commits alternated, three runs each, on a 32-core AMD EPYC VM. `writes` sends 37,500 writes of 4 KiB per second, and `reads` 20,000 requests of 4 KiB, 30% of them reads.
+Cells list every run, in order.
+
+```sh
+for scenarios in "mixed" "writes reads --seconds 10"; do
+  bench/production DIRECTORY --erasure-coding --rounds 1 --binary BINARY --load-generator NEWER_BINARY --scenarios $scenarios
+done
+```
+
+| | commit `6c92919` | `de1f7e8` | target |
+|---|---|---|---|
+| `mixed`: requests per CPU second | 1,322, 1,250, 1,265 | 811, 1,058, 1,037 | 2.5 times (0.4 times the CPU time); **missed**: 1.22 times |
+| `mixed`: server µs per request | 614, 649, 643 | 971, 744, 759 |  |
+| `mixed`: gateway µs per request | 143, 152, 148 | 262, 201, 206 |  |
+| `mixed`: write p50, ms | 3.42, 3.84, 3.55 | 14.3, 1.9, 2.18 |  |
+| `mixed`: write p99, ms | 8.7, 16.4, 9.34 | 795, 7.94, 61.4 | 5; **missed** |
+| `mixed`: read p99, ms | 5.63, 9.47, 5.7 | 512, 6.85, 12 | 5; **missed** |
+| `writes`: server µs per request | 72.9, 71.4, 78.4 | 99.3, 94.5, 88.6 | 33; **missed** |
+| `writes`: gateway µs per request | 25.4, 25.3, 27.8 | 38.5, 36.2, 34.8 | 18; **missed** |
+| `writes`: write p99, ms | 7.94, 9.09, 8.83 | 39.9, 24.3, 9.73 | 5; **missed** |
+| `reads`: server µs per request | 175, 184, 177 | 327, 305, 322 | 115; **missed** |
+| `reads`: gateway µs per request | 71.9, 74.8, 72.1 | 104, 107, 111 | 55; **missed** |
+| `reads`: write p50, ms | 3.07, 3.2, 3.17 | 1.68, 2.82, 1.81 |  |
+| `reads`: write p99, ms | 6.78, 6.72, 6.91 | 13.8, 21.5, 12.8 |  |
+| `reads`: read p99, ms | 3.14, 3.1, 2.98 | 8.13, 8.45, 6.78 |  |
+| `mixed`: steal µs per request | 5.74, 40.8, 36.4 | 918, 1.06, 11.8 |  |
+| `writes`: steal µs per request | 0.133, 0.268, 0.74 | 33.9, 40.4, 0.509 |  |
+| `reads`: steal µs per request | 4.52, 12.8, 0.89 | 1.07, 48.9, 23.2 |  |
+
+**Every target is missed.** `mixed` takes 0.82 times the CPU time. The write p99 of `reads` is below 10 ms in every run, which closes KI-63.
+Steal time inflates some tail latencies, mostly those of `de1f7e8`. The median write latency of `mixed` and `reads` is about 1.4 ms worse than `de1f7e8`'s.
 
 ## When ticks start
 

@@ -11,7 +11,7 @@ and one append in nine writes is enough. So busy disks waited for no tick. At 2,
 
 Ticks also start at one write per period instead of two. They merge few batches at that rate, but a log node syncs the batches of three streams together. The period halves above 40 writes, down to 0.7 ms.
 
-**Effect.** The scenario with the symptom has not been measured since, so KI-63 stays listed. `mixed` ran once with each commit on a quiet 32-core VM. The later one also defers confirmations.
+**Effect.** The scenario with the symptom has a [write p99 of 6.8 ms](../../bench/measurements/figures-of-63d0095.md) at 6c92919, which closes KI-63. `mixed` ran once with each commit on a quiet 32-core VM. The later one also defers confirmations.
 
 | `mixed` | µs per request: nodes; gateways | write p50, p99 in ms | per request: sends, wake-ups of nodes, flushes |
 |---|---|---|---|
