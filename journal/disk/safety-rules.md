@@ -73,6 +73,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A resumption needs the attachment's secret. | `disk.resumption_needs_secret` | `disk`: `ForeignResumptionDropsNoWriteThatIsInFlight` | [foreign-resumption-drops-writes](../gateway/bugs/foreign-resumption-drops-writes.md) |
 | A writer needs `--force` until it has detached. | `disk.writer_outlasts_connection` | `disk`: `RestoreNeedsForceUnderAnIdleWriterWhoseOwnerIsPaused` | [unforced-change-under-writer](../gateway/bugs/unforced-change-under-writer.md) |
 | A detachment outlasts its owner. | `disk.record_detachments` | `disk`: `DisconnectedWritersOfASharedDiskFenceNobodyAfterChangesOfOwner` | [disconnected-writers-fence-shared-disk](../gateway/bugs/disconnected-writers-fence-shared-disk.md) |
+| | `disk.takeover_adopts_detachments` | `disk`: `DirectDisconnectJustBeforeTheOwnerFailsLeavesNoWriter` | [detachments-in-the-log](decisions/detachments-in-the-log.md) |
 | | `nbd.detachment_is_durable_before_reply` | `disk`: `DisconnectJustBeforeTheOwnerFailsLeavesNoWriter` | [many-disconnects-leave-writers](../gateway/bugs/many-disconnects-leave-writers.md) |
 | The pin of a gateway's export outlasts its server. | `disk.attachment_pin_outlasts_holder` | `disk`: `PastStateIsResumedAfterItsPurgeAndTheFailureOfItsServer` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
 | A client attaches only the disk id that a current grant names. | `nbd.attach_authorized_disk_id` | `nbd`: `AttachesOnlyTheDiskIdThatWasAuthorized` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |

@@ -28,7 +28,6 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [A gateway that is upgraded early waits for version 3](bugs/early-gateway-waits-for-version-3.md) | 2027-01-10 | open |
-| [More than 256 disconnects from a shared disk later fenced its running VM](bugs/many-disconnects-leave-writers.md) | 2027-01-09 | open |
 | [A gateway closed its TCP client at the fifth takeover of one write](bugs/takeovers-use-up-client-probes.md) | 2027-01-09 | open |
 | [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | limit |
 | [Frequent gateway restarts starve a slow request](bugs/gateway-restarts-starve-request.md) | 2027-01-09 | limit |
@@ -63,6 +62,7 @@ Generated by `scripts/index-journal`.
 | [A restore needed no `--force` after a server had closed a running writer's connection](bugs/lost-connection-detaches-writer.md) | 2027-01-09 | fixed |
 | [One lost TCP flow stalled a gateway or a relay](bugs/lost-flow.md) | 2027-01-09 | fixed |
 | [One process's connections to one disk stalled a gateway's other clients](bugs/many-connections-stall-gateway.md) | 2027-01-09 | fixed |
+| [More than 256 disconnects from a shared disk later fenced its running VM](bugs/many-disconnects-leave-writers.md) | 2027-01-09 | fixed |
 | [Thousands of simultaneous resumptions made no progress](bugs/mass-resumption-never-ends.md) | 2027-01-09 | fixed |
 | [A reconnecting source fenced the destination of its migration](bugs/migration-destination-is-fenced.md) | 2027-01-09 | fixed |
 | [The refusal of `disk move` named a relaying node as the client to stop](bugs/move-refusal-names-relay.md) | 2027-01-09 | fixed |

@@ -63,6 +63,7 @@ EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKe
   const uint8_t flags = (header.has_reference ? EntryRecord::reference_flag : 0) |
                         (header.has_locators ? EntryRecord::locators_flag : 0) |
                         (header.has_floor ? EntryRecord::floor_flag : 0) |
+                        (header.is_detachment ? EntryRecord::detachment_flag : 0) |
                         (key != no_checksum_key ? EntryRecord::keyed_checksum_flag : 0);
   const bool is_compressed = !header.has_reference && payload.size() < header.length;
   const uint16_t unit_count = is_compressed ? payload.size() / compressed_size_unit : 0;
@@ -97,7 +98,8 @@ EntryHeader decode_entry(const EntryRecord& record) {
           .length = record.length,
           .has_reference = (record.flags & EntryRecord::reference_flag) != 0,
           .has_locators = (record.flags & EntryRecord::locators_flag) != 0,
-          .has_floor = (record.flags & EntryRecord::floor_flag) != 0};
+          .has_floor = (record.flags & EntryRecord::floor_flag) != 0,
+          .is_detachment = (record.flags & EntryRecord::detachment_flag) != 0};
 }
 
 EntryRecord encode_join(const EntryHeader& header, ChecksumKey key) {

@@ -40,6 +40,7 @@ struct EntryRecord {
   static constexpr uint8_t keyed_checksum_flag = 2;
   static constexpr uint8_t floor_flag = 8;
   static constexpr uint8_t locators_flag = 16;
+  static constexpr uint8_t detachment_flag = 32;
   // The record is no entry. Its offset is the joined_attachment_id of the record before it.
   static constexpr uint8_t join_flag = 4;
 

@@ -30,6 +30,9 @@ struct EntryHeader {
   bool has_reference = false;
   bool has_locators = false;  // The reference also names stripes. Only from version 3 on.
   bool has_floor = false;     // timestamp respects the floor of the client. Only from version 3 on.
+  // The session has disconnected after request_number. Such an entry has no sequence number and no
+  // range. Only from version 3 on.
+  bool is_detachment = false;
 };
 
 // A synchronous entry's client waits for it before it proceeds. An asynchronous entry may wait for

@@ -296,8 +296,12 @@ Task<Status> NbdSession::disconnect(uint64_t cookie) {
       tracker != nullptr ? tracker->record_disconnect() : exports::make_ready_future();
   VARVE_CO_RETURN_IF_ERROR(co_await finish_outstanding_requests());
   if (!ignores_requests_) attachment_.detach();
-  (co_await run_with_timeout(options_.disconnect_timeout, record_status.wait_for_value()))
-      .IgnoreError();
+  // The end of the stream is the only acknowledgement that a client without a gateway gets.
+  const auto wait_until_durable = [&]() -> Task<Status> {
+    VARVE_CO_RETURN_IF_ERROR(co_await record_status.wait_for_value());
+    co_return co_await attachment_.wait_until_detachment_is_durable();
+  };
+  (co_await run_with_timeout(options_.disconnect_timeout, wait_until_durable())).IgnoreError();
   // NBD_CMD_DISC has no reply, but libnbd accepts one, and fails if the stream ends within one.
   if (replies_.get_sent_ahead_size() > 0) {
     replies_.write_success(cookie);

@@ -1,11 +1,11 @@
 #include "disk/catalog/head_pins.h"
+#include "disk/compat/recorded_detachments.h"
 #include "disk/delayed_store_client.h"
 #include "disk/disk_cluster.h"
 #include "disk/nbd_disk_cluster.h"
 #include "disk/state/attachment_rules.h"
 #include "disk/state/attachment_table.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -382,8 +382,8 @@ Status move_during_stalled_fold(size_t client_count) {
 }
 
 TEST(AttachmentLifetimeTest, MoveAfterManyDisconnectsDoesNotWaitForAStalledFold) {
-  EXPECT_OK(move_during_stalled_fold(max_detachment_count));
-  expect_known_failure("fold", [] { return move_during_stalled_fold(max_detachment_count + 1); });
+  EXPECT_OK(move_during_stalled_fold(max_recorded_detachment_count + 1));
+  EXPECT_OK(move_during_stalled_fold(1000));
 }
 
 // The owner cannot commit the detachment before it fails.
@@ -411,7 +411,7 @@ TEST(AttachmentLifetimeTest, DisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {
 }
 
 TEST(AttachmentLifetimeTest, DirectDisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {
-  expect_known_failure("is attached", [] {
+  expect_rule_is_necessary("disk.takeover_adopts_detachments", "is attached", [] {
     return delete_after_unrecorded_disconnect(NbdDiskCluster::owner_address, 100ms);
   });
 }
@@ -422,17 +422,16 @@ TEST(AttachmentLifetimeTest, RecordKeepsItsDetachmentsWhenOlderSessionsDetach) {
   Condition disk_changed;
   AttachmentTable table(record, {}, disk_changed);
   std::vector<SessionId> ids;
-  while (ids.size() <= max_detachment_count) {
+  while (ids.size() <= max_recorded_detachment_count) {
     ids.push_back(table.allocate_id());
     table.record_entry({.session_id = ids.back(), .request_number = 1}, /*is_disk_shared=*/true);
   }
   table.detach(ids.back());
-  table.copy_detachments_to(record);
+  update_recorded_detachments(record, table.get_detachments(), /*adds_detachments=*/true);
   for (const SessionId id : ids) table.detach(id);
-  table.copy_detachments_to(record);
-  EXPECT_EQ(record.detachments_size(), max_detachment_count);
-  EXPECT_FALSE(table.is_detachment_missing_from(record, ids.back()));
-  EXPECT_FALSE(table.has_detachments_missing_from(record));
+  update_recorded_detachments(record, table.get_detachments(), /*adds_detachments=*/true);
+  EXPECT_EQ(record.detachments_size(), max_recorded_detachment_count);
+  EXPECT_TRUE(is_detachment_recorded(record, ids.back()));
 }
 
 }  // namespace

@@ -1,6 +1,6 @@
 # More than 256 disconnects from a shared disk later fenced its running VM
 
-Date: 2027-01-09. Commit: 3b123b4. Status: open.
+Date: 2027-01-09. Commit: 3b123b4. Status: fixed.
 
 **Found by** a model following the untried leads of earlier testers.
 
@@ -23,6 +23,5 @@ An owner of an older release still forgets detachments, and the writers that it 
 **Second fix.** A detachment was lost if its owner failed before it was durable: one etcd commit for up to 16, otherwise up to a second or a fold, and longer while etcd is away or the store is full.
 The owner now confirms a durable detachment to the gateway, which repeats it until then: `DisconnectJustBeforeTheOwnerFailsLeavesNoWriter`. The record keeps the detachments that it has, instead of those of the oldest sessions.
 
-**Still open.** Nobody repeats the detachment of a client without a gateway. `DirectDisconnectJustBeforeTheOwnerFailsLeavesNoWriter` is expected to fail.
-
-**Open, caused by the fix.** A model found that after more than 256 disconnects, a disk cannot be moved while its owner cannot fold. The writer continues, and the former bug fenced it, so the fix stays. `MoveAfterManyDisconnectsDoesNotWaitForAStalledFold` is expected to fail.
+**Third fix.** Nobody repeated the detachment of a client without a gateway, and after more than 256 disconnects a disk could not be moved while its owner could not fold.
+A detachment is now [a log entry](../../disk/decisions/detachments-in-the-log.md): `DirectDisconnectJustBeforeTheOwnerFailsLeavesNoWriter` and `MoveAfterManyDisconnectsDoesNotWaitForAStalledFold`.

@@ -12,6 +12,7 @@
 #include "disk/fold/unconfirmed_references.h"
 #include "disk/fold/unfolded_marking.h"
 #include "disk/state/attachment_rules.h"
+#include "disk/state/detachment_log.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 
@@ -240,8 +241,8 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
         disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
     const history::RetentionPolicy retention = get_retention_policy(disk->record.value, now);
     if (last_sequence > folded_sequence || disk->merge.get_finished() ||
-        (scope == FoldScope::everything ? disk->history->is_maintenance_due(now, retention) ||
-                                              disk->attachments.has_excess_detachments()
+        (scope != FoldScope::expiry && has_foldable_detachment(*disk, last_sequence)) ||
+        (scope == FoldScope::everything ? disk->history->is_maintenance_due(now, retention)
                                         : disk->history->has_expired_history(now, retention))) {
       folds.push_back({disk.get(), last_sequence, disk->history->get_head().attachments, {}});
     }
@@ -288,7 +289,12 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
     std::vector<DiskFold> folds = select_disks(cut, scope);
     HeadPublication publication(stream_, gc_epoch);
     if (scope != FoldScope::everything) publication.use_expiry_reserve();
-    for (const DiskFold& fold : folds) publication.add_disk(*fold.disk);
+    std::map<DiskId, SequenceNumber> head_sequences;
+    for (const DiskFold& fold : folds) {
+      publication.add_disk(*fold.disk);
+      head_sequences[fold.disk->get_id()] = fold.last_sequence;
+    }
+    co_await relog_unfolded_detachments(stream_, cut.last_batch, std::move(head_sequences));
     VARVE_CO_RETURN_IF_ERROR(co_await publish_disks(folds, publication, cut.last_batch));
     record_skipped_entries(cut);
     stream_.backlog.drop_folded(cut);
@@ -392,17 +398,15 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
   const bool is_shared = disk.get_settings().is_shared();
-  std::erase_if(fold.attachments.last_request_numbers, [&](const auto& entry) {
-    return has_detached(disk.attachments.get_state(), entry.first, is_shared);
-  });
+  for (const auto& [id, detached_writer] : disk.attachments.get_detachments())
+    record_detachment(fold.attachments, id, detached_writer.last_request_number);
   std::vector<Hash> unmarked_hashes;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const UnfoldedEntry& unfolded = disk.unfolded.get_entry(sequence);
     const auto& [header, payload] = unfolded;
-    if (!is_shared || !has_detached(disk.attachments.get_state(), header.session_id, is_shared)) {
-      record_entry(fold.attachments, header, is_shared);
-    }
+    record_entry(fold.attachments, header, is_shared);
+    disk.attachments.apply_detachment(fold.attachments, header.session_id);
     history::HistoryEntry entry{.sequence = sequence,
                                 .timestamp = header.timestamp,
                                 .operation = header.operation,

@@ -8,6 +8,7 @@
 #include "disk/io/reading_attachment.h"
 #include "disk/io/write_classifier.h"
 #include "disk/state/attachment_rules.h"
+#include "disk/state/detachment_log.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {
@@ -191,9 +192,14 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   Task<Status> wait_until_detachment_is_durable() override {
-    while (state_.close_reason.ok() && disk_.attachments.is_detachment_missing_from(
-                                           disk_.record.value, get_info().session_id)) {
-      co_await disk_.changed.wait();
+    const SessionId id = get_info().session_id;
+    while (state_.close_reason.ok() && !is_detachment_durable(stream_, disk_, id)) {
+      if (disk_.attachments.get_detachments().at(id).batch == BatchNumber{} ||
+          stream_.writer->is_fenced()) {
+        co_await disk_.changed.wait();
+      } else {
+        co_await stream_.writer->wait_for_progress();
+      }
     }
     co_return state_.close_reason;
   }

@@ -5,8 +5,36 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "disk/state/attachment_rules.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
+namespace {
+
+// Without the detachments of a stream whose other entries are folded, a command needs --force. That
+// must not keep the disk unavailable.
+constexpr Duration detachment_read_timeout = 5s;
+
+// The record names a stream for a moment after the fold, when its copies may already be lost.
+bool are_entries_folded(const FencedStream& stream, const OwnedDisk& disk) {
+  const SequenceNumber last_sequence{stream.last_sequence()};
+  return last_sequence != SequenceNumber{} &&
+         last_sequence <= disk.unfolded.get_folded_sequence() &&
+         is_rule_enforced("disk.takeover_skips_folded_streams");
+}
+
+// Returns false if entries has no detachment.
+bool adopt_detachments(OwnedDisk& disk, std::span<const log::RecoveredEntry> entries) {
+  bool has_detachments = false;
+  for (const log::RecoveredEntry& entry : entries) {
+    if (!entry.header.is_detachment || !is_rule_enforced("disk.takeover_adopts_detachments"))
+      continue;
+    disk.attachments.add_recovered_detachment(entry.header.session_id, entry.header.request_number);
+    has_detachments = true;
+  }
+  return has_detachments;
+}
+
+}  // namespace
 
 Task<Status> DiskAcquirer::acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record) {
   const auto [acquisition, is_new] = acquisitions_.try_emplace(DiskId{record.value.id()});
@@ -122,18 +150,29 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
   VARVE_CO_ASSIGN_OR_RETURN(auto history,
                             co_await open_history(DiskId{record.value.id()}, head_hash));
   auto disk = std::make_shared<OwnedDisk>(std::move(record), std::move(history));
+  // All detachments come first, since one may follow the entries of an earlier stream.
+  std::vector<std::optional<StreamEntries>> unfolded_lists(fenced_streams.size());
+  for (int index = 0; index < fenced_streams.size(); ++index) {
+    FencedStream& fenced_stream = fenced_streams[index];
+    if (!are_entries_folded(fenced_stream, *disk)) {
+      VARVE_CO_ASSIGN_OR_RETURN(unfolded_lists[index],
+                                co_await entry_lists[index].wait_for_value());
+      fenced_stream.set_has_detachments(adopt_detachments(*disk, unfolded_lists[index]->entries));
+    } else if (fenced_stream.has_detachments()) {
+      const Result<StreamEntries> list =
+          co_await run_with_timeout(detachment_read_timeout, entry_lists[index].wait_for_value());
+      fenced_stream.set_has_detachments(list.ok() && adopt_detachments(*disk, list->entries));
+    }
+  }
   for (size_t index = 0; FencedStream & fenced_stream : fenced_streams) {
-    const auto& entry_list = entry_lists[index++];
-    // The record names a stream for a moment after the fold, when its copies may already be lost.
-    const SequenceNumber last_sequence{fenced_stream.last_sequence()};
-    if (last_sequence != SequenceNumber{} &&
-        last_sequence <= disk->unfolded.get_folded_sequence() &&
-        is_rule_enforced("disk.takeover_skips_folded_streams")) {
+    const std::optional<StreamEntries>& entries = unfolded_lists[index++];
+    if (!entries) {
+      if (fenced_stream.has_detachments()) *disk->record.value.add_fenced_streams() = fenced_stream;
       continue;
     }
-    VARVE_CO_ASSIGN_OR_RETURN(const StreamEntries entries, co_await entry_list.wait_for_value());
+    const SequenceNumber last_sequence{fenced_stream.last_sequence()};
     VARVE_CO_ASSIGN_OR_RETURN(const bool has_entries,
-                              co_await adopt_recovered_entries(*disk, fenced_stream, entries));
+                              co_await adopt_recovered_entries(*disk, fenced_stream, *entries));
     const DiskRecord& next_record = disk->record.value;
     if (disk->unfolded.get_last_sequence() < last_sequence &&
         next_record.loss_epoch() != next_record.epoch()) {
@@ -142,8 +181,10 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
                            next_record.name(), disk->unfolded.get_last_sequence(), last_sequence);
     }
     fenced_stream.set_last_sequence(get_value(disk->unfolded.get_last_sequence()));
-    if (has_entries) *disk->record.value.add_fenced_streams() = fenced_stream;
+    if (has_entries || fenced_stream.has_detachments())
+      *disk->record.value.add_fenced_streams() = fenced_stream;
   }
+  disk->attachments.drop_folded_detachments(disk->history->get_head());
   // A client that resumed would find its acknowledged writes gone, or omit those that failed.
   disk->attachments.apply_record(disk->record.value);
   co_return disk;
@@ -170,7 +211,7 @@ Task<Result<bool>> DiskAcquirer::adopt_recovered_entries(OwnedDisk& disk,
   }
   const SequenceNumber initial_sequence = disk.unfolded.get_last_sequence();
   for (const log::RecoveredEntry& entry : stream.entries) {
-    if (entry.header.disk_epoch != DiskEpoch{fenced_stream.epoch()} ||
+    if (entry.header.is_detachment || entry.header.disk_epoch != DiskEpoch{fenced_stream.epoch()} ||
         entry.header.sequence <= initial_sequence) {
       continue;
     }

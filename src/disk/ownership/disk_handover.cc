@@ -2,7 +2,9 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "disk/compat/recorded_detachments.h"
 #include "disk/protocol/owner_protocol.h"
+#include "disk/state/detachment_log.h"
 #include "meta/transaction_limits.h"
 
 namespace varve::disk {
@@ -13,7 +15,8 @@ constexpr size_t max_group_size = meta::max_guarded_operation_count - 1;
 constexpr Duration record_poll_interval = 1s;
 
 // The new epoch voids every head of the disk that the stream's running fold may still publish.
-DiskRecord make_handover_record(const OwnedDisk& disk, NodeId next_node_id, BatchNumber first_batch,
+DiskRecord make_handover_record(const StreamState& stream, const OwnedDisk& disk,
+                                NodeId next_node_id, BatchNumber first_batch,
                                 BatchNumber last_batch) {
   DiskRecord record = disk.record.value;
   FencedStream& entries = *record.add_fenced_streams();
@@ -22,11 +25,13 @@ DiskRecord make_handover_record(const OwnedDisk& disk, NodeId next_node_id, Batc
   entries.set_last_sequence(get_value(disk.unfolded.get_last_sequence()));
   entries.set_first_batch(get_value(first_batch));
   entries.set_last_batch(get_value(last_batch));
+  entries.set_has_detachments(
+      std::ranges::any_of(disk.attachments.get_detachments(),
+                          [](const auto& entry) { return entry.second.batch != BatchNumber{}; }));
   record.set_head(serialize_hash(disk.history->get_head_hash()));
   record.set_epoch(record.epoch() + 1);
   record.set_is_handed_over(true);
-  disk.attachments.copy_detachments_to(record);
-  *record.mutable_floor_leads() = disk.floor_leads;
+  copy_owner_state(stream, disk, record);
   record.set_next_node_id(get_value(next_node_id));
   return record;
 }
@@ -38,7 +43,10 @@ bool DiskHandover::can_hand_over(const OwnedDisk& disk) const {
   const auto is_own_reference = [&](const UnfoldedEntry& entry) {
     return entry.header.has_reference && entry.header.disk_epoch == disk.get_epoch();
   };
-  return !disk.unfolded.empty() && !disk.attachments.has_excess_detachments() &&
+  const size_t detachment_count = disk.attachments.get_detachments().size();
+  const bool is_logging = can_log_detachments(stream_);
+  if (!is_logging && detachment_count > max_recorded_detachment_count) return false;
+  return (!disk.unfolded.empty() || (is_logging && detachment_count > 0)) &&
          (std::ranges::none_of(disk.unfolded.get_entries(), is_own_reference) ||
           !is_rule_enforced("disk.handover_excludes_references"));
 }
@@ -47,6 +55,7 @@ Task<Status> DiskHandover::hand_over_disk(OwnedDisk& disk, NodeId next_node_id) 
   static auto& handover_count =
       get_counter("varve_handovers_total", "Disks that left this node without a fold.");
   handover_count.Increment();
+  log_missing_detachments(stream_, disk);
   disk.close_for_release();
   const Future<Status> result;
   queue_.push_back({stream_.disks.at(disk.get_id()), next_node_id,
@@ -92,8 +101,8 @@ Task<Status> DiskHandover::commit_group(const Group& group) {
   meta::Transaction transaction;
   for (const Request& request : group) {
     const OwnedDisk& disk = *request.disk;
-    const DiskRecord record =
-        make_handover_record(disk, request.next_node_id, first_batch, group.back().last_batch);
+    const DiskRecord record = make_handover_record(stream_, disk, request.next_node_id, first_batch,
+                                                   group.back().last_batch);
     transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   }
   co_return (co_await stream_.writer->commit(std::move(transaction), std::nullopt)).status();

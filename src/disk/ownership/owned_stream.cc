@@ -4,20 +4,38 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "disk/compat/recorded_detachments.h"
+#include "disk/state/detachment_log.h"
 #include "meta/gc_epoch.h"
 
 namespace varve::disk {
 
 namespace {
 
-// With more detachments, a record is rewritten only periodically, and a fold drops them.
-constexpr size_t max_eager_detachment_count = 16;
 constexpr Duration lease_poll_interval = 20ms;
 
-bool has_folded_recovered_entries(const OwnedDisk& disk) {
+bool can_drop_fenced_streams(const StreamState& stream, const OwnedDisk& disk) {
   return !disk.record.value.fenced_streams().empty() &&
          disk.recovered.get_last_sequence() == SequenceNumber{} &&
-         disk.fold_failure.copied_sequence <= disk.unfolded.get_folded_sequence();
+         disk.fold_failure.copied_sequence <= disk.unfolded.get_folded_sequence() &&
+         are_detachments_durable(stream, disk);
+}
+
+bool is_idle(const StreamState& stream, const OwnedDisk& disk) {
+  return disk.attachments.empty() && disk.unfolded.empty() &&
+         disk.attachments.get_idle_duration(stream.context.runtime.get_monotonic_time()) >=
+             stream.context.options.idle_release_delay;
+}
+
+// An unowned disk has no log, so its head must include its detachments.
+bool does_release_await_fold(const StreamState& stream, const OwnedDisk& disk) {
+  return !disk.attachments.get_detachments().empty() && is_idle(stream, disk) &&
+         disk.fold_failure.error.ok() && !disk.is_held();
+}
+
+// Only before cluster version 3.
+bool has_unrecorded_detachments(const StreamState& stream, const OwnedDisk& disk) {
+  return !can_log_detachments(stream) && !are_detachments_durable(stream, disk);
 }
 
 // Nothing is lost with a fenced stream, so its callers start over, as they do after a conflict.
@@ -91,8 +109,7 @@ std::shared_ptr<OwnedDisk> OwnedStream::find_disk(DiskId disk_id) const {
 
 Task<Status> OwnedStream::update_record(OwnedDisk& disk, DiskRecord record,
                                         meta::Transaction transaction) {
-  disk.attachments.copy_detachments_to(record);
-  *record.mutable_floor_leads() = disk.floor_leads;
+  copy_owner_state(state_, disk, record);
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await committer_.commit(std::move(transaction)));
@@ -118,7 +135,9 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
   VARVE_CO_RETURN_IF_ERROR(co_await update_record(*disk, disk->record.value));
   if (is_fenced()) co_return absl::AbortedError("the owner has been fenced");
   disk->attachments.reset_idle_duration(state_.context.runtime.get_monotonic_time());
-  disk->attachments.set_detachment_condition(record_may_be_outdated_);
+  disk->attachments.set_detachment_handler(
+      std::bind_front(&OwnedStream::persist_detachment, this, std::ref(*disk)));
+  log_missing_detachments(state_, *disk);
   state_.disks[disk->get_id()] = disk;
   state_.admission.add_recovered_entries(*disk);
   if (!disk->unfolded.empty()) fold_pipeline_.request_fold();
@@ -212,11 +231,16 @@ Task<> OwnedStream::follow_log_progress() {
   became_fenced_.notify_all();
 }
 
+void OwnedStream::persist_detachment(OwnedDisk& disk, SessionId id) {
+  if (can_log_detachments(state_)) {
+    log_detachment(state_, disk, id);
+  } else {
+    record_may_be_outdated_.notify_all();
+  }
+}
+
 bool OwnedStream::is_release_due(const OwnedDisk& disk) const {
-  return disk.attachments.empty() && disk.unfolded.empty() &&
-         !disk.attachments.has_excess_detachments() &&
-         disk.attachments.get_idle_duration(state_.context.runtime.get_monotonic_time()) >=
-             state_.context.options.idle_release_delay;
+  return is_idle(state_, disk) && disk.attachments.get_detachments().empty();
 }
 
 Task<> OwnedStream::maintain_records() {
@@ -228,16 +252,16 @@ Task<> OwnedStream::maintain_records() {
     std::vector<std::shared_ptr<OwnedDisk>> unrelease_or_update_disks;
     for (const auto& [disk_id, disk] : state_.disks) {
       if (disk->is_closed()) continue;
-      const bool has_new_detachments =
-          disk->attachments.has_detachments_missing_from(disk->record.value);
-      const bool is_eager = disk->attachments.get_detachment_count() <= max_eager_detachment_count;
-      const bool needs_head =
-          disk->attachments.has_excess_detachments() && !disk->fold_failure.is_skipped;
-      if (needs_head || (has_new_detachments && !is_eager && is_periodic))
+      if (is_periodic) log_missing_detachments(state_, *disk);
+      const bool has_new_detachments = has_unrecorded_detachments(state_, *disk);
+      const bool is_eager =
+          disk->attachments.get_detachments().size() <= max_eager_detachment_count;
+      if (is_periodic &&
+          ((has_new_detachments && !is_eager) || does_release_await_fold(state_, *disk)))
         fold_pipeline_.request_fold(Priority::fold);
-      if (is_periodic
-              ? has_new_detachments || has_folded_recovered_entries(*disk) || is_release_due(*disk)
-              : has_new_detachments && is_eager) {
+      if (is_periodic ? has_new_detachments || can_drop_fenced_streams(state_, *disk) ||
+                            is_release_due(*disk)
+                      : has_new_detachments && is_eager) {
         unrelease_or_update_disks.push_back(disk);
       }
     }
@@ -254,12 +278,11 @@ Task<> OwnedStream::release_or_update_disk(std::shared_ptr<OwnedDisk> disk,
   // A local variable, unlike a parameter, is certain to be destroyed before disk.
   const Semaphore::Permit lock = std::move(operation_lock);
   DiskRecord record = disk->record.value;
-  if (has_folded_recovered_entries(*disk)) record.clear_fenced_streams();
+  if (can_drop_fenced_streams(state_, *disk)) record.clear_fenced_streams();
   // Both fail only if the stream is fenced, which leaves the record to the next owner.
   (co_await (is_release_due(*disk) ? release_disk(*disk, record) : update_record(*disk, record)))
       .IgnoreError();
-  if (disk->attachments.has_detachments_missing_from(disk->record.value))
-    record_may_be_outdated_.notify_all();
+  if (has_unrecorded_detachments(state_, *disk)) record_may_be_outdated_.notify_all();
 }
 
 }  // namespace varve::disk

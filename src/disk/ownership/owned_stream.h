@@ -48,6 +48,7 @@ class OwnedStream {
  private:
   Task<> fetch_gc_epoch();
   Task<> follow_log_progress();
+  void persist_detachment(OwnedDisk& disk, SessionId id);
   Task<> maintain_records();
   Task<> release_or_update_disk(std::shared_ptr<OwnedDisk> disk, Semaphore::Permit operation_lock);
   bool is_release_due(const OwnedDisk& disk) const;

@@ -6,11 +6,13 @@
 #include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/retention_holds.h"
+#include "disk/compat/recorded_detachments.h"
 #include "disk/protocol/owner_protocol.h"
 #include "disk/server/cut_pass.h"
 #include "disk/server/history_operations.h"
 #include "disk/server/named_attachments.h"
 #include "disk/state/attachment_rules.h"
+#include "disk/state/detachment_log.h"
 
 namespace varve::disk {
 
@@ -177,32 +179,17 @@ class OwnerOperation {
     co_return (co_await context_.meta.get_current(std::move(keys))).status();
   }
 
-  // The next owner would count a writer as attached if the record omits its detachment. Writes are
-  // blocked, so only the remaining writers can cause another excess during a fold.
-  Task<Status> fold_excess_detachments() {
-    constexpr size_t max_fold_count = max_numbered_attachment_count / max_detachment_count;
-    const MonotonicTime deadline = context_.get_deadline(context_.options.operation_timeout);
-    for (size_t fold_count = 0; disk_.attachments.has_excess_detachments(); ++fold_count) {
-      if (fold_count == max_fold_count) {
-        co_return make_error(StatusCode::kUnavailable,
-                             "cannot store the disconnects of {} writers of '{}': the store is "
-                             "full, or the disk cannot be folded",
-                             disk_.attachments.get_detachment_count(), disk_.record.value.name());
-      }
-      VARVE_CO_RETURN_IF_ERROR(co_await stream_.get_fold_pipeline().wait_for_fold(deadline));
-      VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
-    }
-    co_return Status();
-  }
-
   Task<Status> release(const OwnerRequest::Release& request) {
     VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
     if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
-    const bool is_handover = stream_.get_handover().can_hand_over(disk_);
-    if (!is_handover) {
+    if (!stream_.get_handover().can_hand_over(disk_)) {
       VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
       VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
-      VARVE_CO_RETURN_IF_ERROR(co_await fold_excess_detachments());
+    }
+    if (!can_log_detachments(stream_.get_state()) &&
+        disk_.attachments.get_detachments().size() > max_recorded_detachment_count) {
+      stream_.get_fold_pipeline().request_fold();
+      co_return absl::AbortedError("the disk has more detachments than its record can carry");
     }
     if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
          !disk_.attachments.empty()) ||
@@ -211,10 +198,12 @@ class OwnerOperation {
       co_return absl::FailedPreconditionError(
           "the disk has clients that would lose their connection");
     }
-    if (is_handover) {
+    // A writer may have detached during the fold.
+    if (!disk_.is_closed() && stream_.get_handover().can_hand_over(disk_)) {
       co_return co_await stream_.get_handover().hand_over_disk(disk_,
                                                                NodeId{request.next_node_id()});
     }
+    if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
     DiskRecord record = disk_.record.value;
     record.set_next_node_id(request.next_node_id());
     co_return co_await stream_.release_disk(disk_, std::move(record));

@@ -1,1 +1,1 @@
-varve_add_library(varve_disk_catalog varve_disk_protocol)
+varve_add_library(varve_disk_compat varve_disk_protocol)

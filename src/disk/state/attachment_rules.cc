@@ -58,9 +58,7 @@ history::AttachmentState apply_disk_record(history::AttachmentState state,
                                            const DiskRecord& record) {
   raise_fence(state, make_first_rank(get_oldest_valid_id(record)));
   for (const Detachment& detachment : record.detachments()) {
-    const SessionId id{detachment.session_id()};
-    if (get_last_request_number(state, id) == detachment.last_request_number())
-      state.last_request_numbers.erase(id);
+    record_detachment(state, SessionId{detachment.session_id()}, detachment.last_request_number());
   }
   return state;
 }
@@ -82,13 +80,6 @@ bool is_session_fenced(const history::AttachmentState& state, SessionRank rank) 
   if (!is_rule_enforced("disk.fence_orders_sessions"))
     return is_attachment_revoked(state, rank.attachment_id);
   return rank < state.fence;
-}
-
-// Only the session of the fence is a writer of a disk that is not shared.
-bool has_detached(const history::AttachmentState& state, SessionId id, bool is_disk_shared) {
-  const bool is_writable =
-      is_disk_shared ? id >= state.fence.session_id : id == state.fence.session_id;
-  return is_writable && !state.last_request_numbers.contains(id);
 }
 
 uint64_t get_last_request_number(const history::AttachmentState& state, SessionId id) {
@@ -140,6 +131,12 @@ void record_entry(history::AttachmentState& state, const log::EntryHeader& entry
   } else {
     raise_fence(state, make_first_rank(get_next(numbers.begin()->first)));
   }
+}
+
+void record_detachment(history::AttachmentState& state, SessionId id,
+                       uint64_t last_request_number) {
+  if (get_last_request_number(state, id) == last_request_number)
+    state.last_request_numbers.erase(id);
 }
 
 }  // namespace varve::disk

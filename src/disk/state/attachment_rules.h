@@ -14,9 +14,6 @@ using history::SessionRank;
 // does not number its requests, or else fences the oldest.
 inline constexpr size_t max_numbered_attachment_count = 1024;
 
-// Bounds a disk's record. Further detachments become durable only through a new head.
-inline constexpr size_t max_detachment_count = 256;
-
 // The rank of the session that creates its attachment, which has the same id.
 inline SessionRank make_first_rank(SessionId id) { return {AttachmentId{get_value(id)}, id}; }
 inline SessionRank make_first_rank(AttachmentId id) { return {id, SessionId{get_value(id)}}; }
@@ -44,9 +41,6 @@ bool is_session_fenced(const history::AttachmentState& state, SessionRank rank);
 inline bool is_attachment_revoked(const history::AttachmentState& state, AttachmentId id) {
   return id < state.fence.attachment_id;
 }
-// True if a session that has written has since detached, so that no head needs it. state is the
-// owner's.
-bool has_detached(const history::AttachmentState& state, SessionId id, bool is_disk_shared);
 // Zero if the session has no numbered entry.
 uint64_t get_last_request_number(const history::AttachmentState& state, SessionId id);
 bool is_request_applied(const history::AttachmentState& state, SessionId id,
@@ -59,5 +53,8 @@ AttachmentId get_joined_attachment_id(const history::AttachmentState& state, Ses
                                       bool is_disk_shared);
 void record_entry(history::AttachmentState& state, const log::EntryHeader& entry,
                   bool is_disk_shared);
+// Forgets the writer id if last_request_number is that of its last entry. So a detachment may be
+// applied at any time and repeatedly.
+void record_detachment(history::AttachmentState& state, SessionId id, uint64_t last_request_number);
 
 }  // namespace varve::disk

@@ -15,7 +15,7 @@ AttachmentTable::AttachmentTable(const DiskRecord& record, history::AttachmentSt
       last_refusal_(record.last_refusal()) {
   apply_record(record);
   for (const Detachment& detachment : record.detachments()) {
-    detachments_[SessionId{detachment.session_id()}] = {detachment.last_request_number()};
+    add_recovered_detachment(SessionId{detachment.session_id()}, detachment.last_request_number());
   }
 }
 
@@ -72,10 +72,9 @@ void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_s
   if (std::exchange(last_writer_, entry.session_id) != entry.session_id)
     previous_writer_sequence_ = last_writer_sequence_;
   last_writer_sequence_ = entry.sequence;
-  // Only a recovered entry can belong to a detached writer.
   const auto detached = detachments_.find(entry.session_id);
   if (detached == detachments_.end()) return;
-  if (entry.request_number == detached->second.last_request_number) {
+  if (entry.request_number == detached->second.last_request_number) {  // The entry is recovered.
     detach(entry.session_id);
   } else if (entry.request_number > detached->second.last_request_number) {
     detachments_.erase(detached);  // The session was resumed, and writes again.
@@ -86,7 +85,20 @@ void AttachmentTable::detach(SessionId id) {
   const auto writer = state_.last_request_numbers.extract(id);
   if (writer.empty() || !is_rule_enforced("disk.record_detachments")) return;
   detachments_[id] = {writer.mapped(), last_writer_sequence_};
-  if (writer_detached_ != nullptr) writer_detached_->notify_all();
+  if (handle_detachment_) handle_detachment_(id);
+}
+
+void AttachmentTable::add_recovered_detachment(SessionId id, uint64_t last_request_number) {
+  // The session was resumed, and has written again.
+  if (get_last_request_number(state_, id) > last_request_number) return;
+  uint64_t& number = detachments_[id].last_request_number;
+  number = std::max(number, last_request_number);
+  record_detachment(state_, id, number);
+}
+
+void AttachmentTable::apply_detachment(history::AttachmentState& head_state, SessionId id) const {
+  if (const auto writer = detachments_.find(id); writer != detachments_.end())
+    record_detachment(head_state, id, writer->second.last_request_number);
 }
 
 void AttachmentTable::detach_unnumbered_writers() {
@@ -97,44 +109,11 @@ void AttachmentTable::detach_unnumbered_writers() {
 
 void AttachmentTable::drop_folded_detachments(const history::DiskHead& head) {
   std::erase_if(detachments_, [&](const auto& entry) {
-    return entry.second.last_sequence <= head.last_sequence &&
-           !head.attachments.last_request_numbers.contains(entry.first);
+    const auto& [id, writer] = entry;
+    const auto& numbers = head.attachments.last_request_numbers;
+    return writer.last_sequence <= head.last_sequence &&
+           (!numbers.contains(id) || numbers.at(id) != writer.last_request_number);
   });
-}
-
-std::set<SessionId> AttachmentTable::select_detachments(const DiskRecord& record) const {
-  std::set<SessionId> ids;
-  for (const Detachment& detachment : record.detachments()) {
-    const SessionId id{detachment.session_id()};
-    if (detachments_.contains(id)) ids.insert(id);
-  }
-  for (const auto& [id, writer] : detachments_) {
-    if (ids.size() >= max_detachment_count) break;
-    ids.insert(id);
-  }
-  return ids;
-}
-
-bool AttachmentTable::is_detachment_missing_from(const DiskRecord& record, SessionId id) const {
-  return detachments_.contains(id) &&
-         !std::ranges::binary_search(record.detachments(), get_value(id), {},
-                                     &Detachment::session_id);
-}
-
-bool AttachmentTable::has_detachments_missing_from(const DiskRecord& record) const {
-  return std::ranges::any_of(select_detachments(record),
-                             [&](SessionId id) { return is_detachment_missing_from(record, id); });
-}
-
-void AttachmentTable::copy_detachments_to(DiskRecord& record) const {
-  if (last_refusal_.time_ns() != 0) *record.mutable_last_refusal() = last_refusal_;
-  const std::set<SessionId> ids = select_detachments(record);
-  record.clear_detachments();
-  for (const SessionId id : ids) {
-    Detachment& detachment = *record.add_detachments();
-    detachment.set_session_id(get_value(id));
-    detachment.set_last_request_number(detachments_.at(id).last_request_number);
-  }
 }
 
 bool AttachmentTable::has_writer() const {

@@ -1,7 +1,7 @@
 #pragma once
 
+#include <functional>
 #include <map>
-#include <set>
 
 #include "disk/state/attachment_rules.h"
 #include "disk/state/block_range.h"
@@ -27,6 +27,13 @@ struct RunningProbe : ListHook {
   ByteRange range;
   SessionId newest_id{};   // When it began.
   MonotonicTime deadline;  // Nobody waits for it afterwards.
+};
+
+// A writer that has disconnected, and that the head or an unfolded entry still names.
+struct DetachedWriter {
+  uint64_t last_request_number = 0;
+  SequenceNumber last_sequence{};  // No later entry is the writer's.
+  BatchNumber batch{};             // Of the owner's stream; zero until the detachment is logged.
 };
 
 // The sessions of one owned disk: which are open, which are fenced, and which have detached.
@@ -73,22 +80,20 @@ class AttachmentTable {
   history::AttachmentState prepare_revocation();
   void record_entry(const log::EntryHeader& entry, bool is_disk_shared);
 
-  // The client will not resume id. The log has no entry for that, so the disk's record carries the
-  // detachment until a head omits the session.
+  // The client will not resume id.
   void detach(SessionId id);
   void detach_unnumbered_writers();
-  // condition is notified of each detachment of a writer.
-  void set_detachment_condition(Condition& condition) { writer_detached_ = &condition; }
+  // Adds a detachment of a former owner. Call it before record_entry for the recovered entries.
+  void add_recovered_detachment(SessionId id, uint64_t last_request_number);
+  // handler is called for each later detachment of a writer.
+  void set_detachment_handler(std::function<void(SessionId)> handler) {
+    handle_detachment_ = std::move(handler);
+  }
+  const std::map<SessionId, DetachedWriter>& get_detachments() const { return detachments_; }
+  void set_detachment_batch(SessionId id, BatchNumber batch) { detachments_.at(id).batch = batch; }
+  // Removes the writer id from head_state if it has detached after its last entry in that state.
+  void apply_detachment(history::AttachmentState& head_state, SessionId id) const;
   void drop_folded_detachments(const history::DiskHead& head);
-  size_t get_detachment_count() const { return detachments_.size(); }
-  // True if the record cannot carry every detachment, so that the disk needs a new head.
-  bool has_excess_detachments() const { return detachments_.size() > max_detachment_count; }
-  bool is_detachment_missing_from(const DiskRecord& record, SessionId id) const;
-  // True if copy_detachments_to would add one.
-  bool has_detachments_missing_from(const DiskRecord& record) const;
-  // Keeps those that record has until a head makes them obsolete, since their gateways have been
-  // told that they are durable. Also copies the last refusal.
-  void copy_detachments_to(DiskRecord& record) const;
 
   const HandshakeRefusal& get_last_refusal() const { return last_refusal_; }
   void set_last_refusal(HandshakeRefusal refusal) { last_refusal_ = std::move(refusal); }
@@ -114,12 +119,6 @@ class AttachmentTable {
   Duration get_idle_duration(MonotonicTime now) const { return now - last_use_time_; }
 
  private:
-  struct DetachedWriter {
-    uint64_t last_request_number = 0;
-    SequenceNumber last_sequence{};  // No later entry is the writer's.
-  };
-
-  std::set<SessionId> select_detachments(const DiskRecord& record) const;
   void close(OpenSession& session, const Status& reason);
 
   DiskEpoch epoch_;
@@ -135,7 +134,7 @@ class AttachmentTable {
   HandshakeRefusal last_refusal_;
   bool is_attaching_ = false;
   Semaphore handshake_mutex_{1};
-  Condition* writer_detached_ = nullptr;
+  std::function<void(SessionId)> handle_detachment_;
   SequenceNumber last_writer_sequence_{};
   MonotonicTime last_use_time_;
 };

@@ -28,6 +28,12 @@ void Backlog::add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNum
   last_batch_ = batch;
 }
 
+void Backlog::add_detachment(BatchNumber batch, MonotonicTime now) {
+  runs_.push_back({.batch = batch, .bytes = entry_overhead_bytes, .submit_time = now});
+  total_bytes_ += entry_overhead_bytes;
+  last_batch_ = batch;
+}
+
 void Backlog::mark_durable(BatchNumber batch, MonotonicTime now) {
   static auto& write_count = get_counter("varve_writes_total", "Acknowledged write requests.");
 
@@ -35,12 +41,13 @@ void Backlog::mark_durable(BatchNumber batch, MonotonicTime now) {
   for (; durable_run_count_ < runs_.size(); ++durable_run_count_) {
     const Run& run = runs_[durable_run_count_];
     if (run.batch > batch) break;
+    durable_bytes_ += run.bytes;
+    if (run.disk == nullptr) continue;
     if (entry_count == 0) write_latency_.Observe((now - run.submit_time) / 1.0s);
     UnfoldedEntries& entries = run.disk->unfolded;
     entry_count += get_value(run.last_sequence) - get_value(entries.get_visible_sequence());
     entries.make_visible(run.last_sequence);
     run.disk->changed.notify_all();
-    durable_bytes_ += run.bytes;
     run.disk->admission.in_flight_bytes -= run.bytes;
   }
   write_count.Increment(static_cast<double>(entry_count));
@@ -50,7 +57,8 @@ FoldCut Backlog::select_cut(uint64_t max_bytes, const std::set<DiskId>& blocked_
   const auto is_batch_blocked = [&](size_t first_index) {
     const BatchNumber batch = runs_[first_index].batch;
     for (size_t index = first_index; index < runs_.size() && runs_[index].batch == batch; ++index) {
-      if (blocked_disk_ids.contains(runs_[index].disk->get_id())) return true;
+      const OwnedDisk* const disk = runs_[index].disk;
+      if (disk != nullptr && blocked_disk_ids.contains(disk->get_id())) return true;
     }
     return false;
   };
@@ -60,7 +68,7 @@ FoldCut Backlog::select_cut(uint64_t max_bytes, const std::set<DiskId>& blocked_
     if (run.batch != cut.last_batch && (cut.bytes >= max_bytes || is_batch_blocked(cut.run_count)))
       break;
     cut.last_batch = run.batch;
-    cut.disks[run.disk->get_id()] = {run.disk, run.last_sequence};
+    if (run.disk != nullptr) cut.disks[run.disk->get_id()] = {run.disk, run.last_sequence};
     cut.bytes += run.bytes;
   }
   return cut;

@@ -44,6 +44,7 @@ class Backlog {
 
   void add_entry(OwnedDisk& disk, const log::EntryHeader& entry, BatchNumber batch,
                  MonotonicTime now);
+  void add_detachment(BatchNumber batch, MonotonicTime now);
   // Makes the entries of the batches through batch visible in their disks.
   void mark_durable(BatchNumber batch, MonotonicTime now);
   // Returns the oldest durable batches, stopping after the one that reaches max_bytes, or before
@@ -62,7 +63,7 @@ class Backlog {
  private:
   // Consecutive entries of one disk in one batch.
   struct Run {
-    OwnedDisk* disk = nullptr;
+    OwnedDisk* disk = nullptr;  // Null for a detachment, which its disk need not outlive.
     BatchNumber batch{};
     SequenceNumber last_sequence{};
     uint64_t bytes = 0;
