@@ -22,8 +22,8 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | open |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
+| [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | fixed |
 | [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |
 | [A command waited for ever on a node that had lost etcd](bugs/command-waits-on-node-without-etcd.md) | 2027-01-09 | fixed |
 | [One cut link made commands fail](bugs/commands-over-cut-link.md) | 2027-01-09 | fixed |

@@ -34,6 +34,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | Recovered entries do not stop a successor's writes. | `disk.takeover_leaves_backlog_space` | `disk`: `TakeoverAtTheBoundStallsNoDiskAndKeepsTheBound` | [pacing-writes](decisions/pacing-writes.md) |
 | A fold takes the stream's own entries beside recovered ones. | `disk.fold_shares_with_recovered_entries` | `disk`: `WritesKeepAShareOfTheFoldAfterATakeover` | [pacing-writes](decisions/pacing-writes.md) |
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](decisions/disk-server.md) |
+| A fold shrinks until it fits between two collection cycles. | `disk.swept_fold_halves_cut` | `disk`: `FoldShrinksUntilItFitsBetweenTwoCollectionCycles` | [deadlines-on-progress](../store/decisions/deadlines-on-progress.md) |
 | A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](decisions/disk-server.md) |
 | A read needs the lease. | `disk.read_needs_lease` | `disk`: `IsolatedOwnerServesNoStaleRead` | [disk-server](decisions/disk-server.md) |
 | A reply raises its process's floor before the client sees it, also that of a resent write. | `gateway.reply_raises_floor` | `disk`: `ReplyRaisesTheFloor`, `ReplyToAResentWriteRaisesTheFloor` | [floors-and-cuts](decisions/floors-and-cuts.md) |

@@ -25,9 +25,9 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A collection cycle failed the commands that awaited a slow fold](bugs/cycle-fails-slow-fold.md) | 2027-01-09 | open |
 | [Collection without a member filled the cluster with copies of duplicates](bugs/collection-copies-duplicates.md) | 2027-01-09 | fixed |
 | [Frequent faults can fill a cluster with garbage](bugs/collection-needs-every-member.md) | 2027-01-09 | fixed |
+| [A collection cycle failed the commands that awaited a slow fold](bugs/cycle-fails-slow-fold.md) | 2027-01-09 | fixed |
 | [Writes got `ENOSPC` seconds before collection freed space](bugs/enospc-before-collection.md) | 2027-01-10 | fixed |
 | [Interrupted mark tasks ran last](bugs/interrupted-mark-tasks-ran-last.md) | 2027-01-09 | fixed |
 | [One missing page suspends collection until a purge](bugs/missing-page-stops-collection.md) | 2027-01-09 | fixed |

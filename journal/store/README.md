@@ -10,6 +10,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [Compaction by cost and benefit](decisions/compaction.md) | 2027-01-08 | current |
+| [A put fails only when it makes no progress](decisions/deadlines-on-progress.md) | 2027-01-10 | current |
 | [Stripes or copies by default](decisions/default-layout.md) | 2027-01-09 | current |
 | [Direct reads, and scans that bypass the cache](decisions/direct-reads-and-scans.md) | 2027-01-08 | current |
 | [Drop lists](decisions/drop-lists.md) | 2027-01-10 | current |
@@ -43,7 +44,6 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | open |
-| [A node counts a partition from the store nodes as their slowness](bugs/partition-delays-fallback-puts.md) | 2027-01-09 | open |
 | [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
@@ -74,6 +74,7 @@ Generated by `scripts/index-journal`.
 | [The only full node stayed full after a lost node had returned](bugs/only-full-node-keeps-narrow-stripes.md) | 2027-01-09 | fixed |
 | [An outage counted as uptime once its nodes were lost](bugs/outage-ends-at-lost-after.md) | 2027-01-09 | fixed |
 | [A node counted its own pause as slowness of the store nodes](bugs/own-pause-delays-fallback-puts.md) | 2027-01-09 | fixed |
+| [A node counts a partition from the store nodes as their slowness](bugs/partition-delays-fallback-puts.md) | 2027-01-09 | fixed |
 | [A third empty directory was accepted after an interrupted start](bugs/refill-guard-misses-interrupted-start.md) | 2027-01-09 | fixed |
 | [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | fixed |
 | [Repair filled a half-empty cluster until writes failed](bugs/repair-fills-the-cluster.md) | 2027-01-10 | fixed |

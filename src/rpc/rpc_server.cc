@@ -17,6 +17,7 @@ namespace {
 constexpr Duration accept_retry_delay = 100ms;
 constexpr size_t max_error_message_size = 16 * kibibyte;
 constexpr Duration body_progress_timeout = 10s;
+constexpr Duration progress_report_interval = 1s;
 // Any hypervisor has the role client, and needs only a ping or a refusal from an RPC port.
 constexpr size_t max_client_input_size = 16 * kibibyte;
 // Connections leave a loop that was busy for the first share of an interval, and return below the
@@ -50,13 +51,21 @@ void write_response(SocketWriter& writer, FrameHeader header, Result<BufferChain
   write_frame(writer, header, {Buffer::copy_from(to_bytes(message))});
 }
 
-// A sender that stops inside a body would otherwise hold its share of the request limits for ever.
-Task<> shut_down_when_stalled(Socket& socket, const SocketReader& reader) {
-  size_t buffered_size = 0;
-  do {
-    buffered_size = reader.get_buffered_bytes().size();
-    co_await sleep_for(body_progress_timeout);
-  } while (reader.get_buffered_bytes().size() > buffered_size);
+// Over a slow link, the sender's pings queue behind the body. So its progress is reported by frames
+// that belong to no call. A sender that stops inside a body would otherwise hold its share of the
+// request limits for ever.
+Task<> watch_body_progress(Socket& socket, const SocketReader& reader, SocketWriter& writer) {
+  for (Duration stall_duration{}; stall_duration < body_progress_timeout;) {
+    const size_t buffered_size = reader.get_buffered_bytes().size();
+    co_await sleep_for(progress_report_interval);
+    stall_duration += progress_report_interval;
+    if (reader.get_buffered_bytes().size() <= buffered_size) {
+      socket.expect_input(1);  // The pending receive may be waiting for a larger amount.
+      continue;
+    }
+    stall_duration = {};
+    write_frame(writer, {.method = ping_method}, {});
+  }
   count_rejected_connection("protocol_error");
   spdlog::warn("closing RPC connection peer={} error=\"a request body stalled for {} s\"",
                socket.get_peer_address(), body_progress_timeout / 1s);
@@ -215,7 +224,7 @@ Task<Status> RpcServer::receive_requests(Connection& connection) {
     if (!server_permit) server_permit = co_await request_bytes_.acquire(charge);
     TaskGroup watchdog;
     if (reader.get_buffered_bytes().size() < sizeof(FrameHeader) + body_size)
-      watchdog.spawn(shut_down_when_stalled(*connection.socket, reader));
+      watchdog.spawn(watch_body_progress(*connection.socket, reader, *connection.writer));
     VARVE_CO_ASSIGN_OR_RETURN(Frame request, co_await read_frame(reader));
     if (request.header.method == identify_method) {
       const Status status = check_cluster_id(options_.cluster_id, to_string_view(request.body));

@@ -14,13 +14,20 @@ class DelayedStoreClient : public store::StoreClient {
     delays_[object_class] = delay;
   }
 
+  void delay_large_puts(size_t min_block_count, Duration delay) {
+    min_delayed_block_count_ = min_block_count;
+    large_put_delay_ = delay;
+  }
+
   void limit_block_rate(uint64_t bytes_per_second) {
     block_duration_ = Duration(1s) * block_size / bytes_per_second;
   }
 
   Task<Status> put(std::vector<store::EncodedObject> objects, store::ObjectClass object_class,
                    GcEpoch gc_epoch, Priority priority) override {
-    const Duration delay = std::exchange(delays_[object_class], {});
+    Duration delay = std::exchange(delays_[object_class], {});
+    if (object_class == store::ObjectClass::block && objects.size() >= min_delayed_block_count_)
+      delay += large_put_delay_;
     if (object_class == store::ObjectClass::block && block_duration_ > Duration{}) {
       const MonotonicTime now = Runtime::get_current().get_monotonic_time();
       link_free_time_ = std::max(link_free_time_, now) + block_duration_ * objects.size();
@@ -34,6 +41,8 @@ class DelayedStoreClient : public store::StoreClient {
 
  private:
   std::map<store::ObjectClass, Duration> delays_;
+  size_t min_delayed_block_count_ = 0;
+  Duration large_put_delay_{};
   Duration block_duration_{};
   MonotonicTime link_free_time_;
 };

@@ -68,6 +68,47 @@ class RpcTest : public testing::Test {
   TaskGroup tasks_;
 };
 
+Task<Status> forward_bytes(Socket& source, Socket& destination, Duration delay_per_kibibyte) {
+  while (true) {
+    const Buffer bytes = Buffer::allocate(kibibyte);
+    VARVE_CO_ASSIGN_OR_RETURN(const size_t size, co_await source.receive(bytes));
+    if (size == 0) co_return Status();
+    co_await sleep_for(delay_per_kibibyte);
+    BufferChain chain{bytes.slice(0, size)};
+    VARVE_CO_RETURN_IF_ERROR(co_await destination.send(std::move(chain)));
+  }
+}
+
+// Forwards one connection to the server, whose requests get 10 KiB/s.
+Task<Status> run_slow_link(Runtime& runtime) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto listener, runtime.listen("link:1"));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto client, co_await listener->accept());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto server, co_await runtime.connect(address));
+  TaskGroup responses;
+  responses.spawn(discard_result(forward_bytes(*server, *client, 0s)));
+  co_return co_await forward_bytes(*client, *server, 100ms);
+}
+
+TEST_F(RpcTest, ConnectionOutlastsAPingThatQueuesBehindASlowRequest) {
+  start_server();
+  simulator::SimulatedRuntime& runtime = simulator_.add_host("link").get_runtime();
+  runtime.spawn(discard_result(run_slow_link(runtime)));
+  simulator_.run_for(1s);
+  const auto send_call = [&](size_t body_size, Duration timeout) {
+    return client_.call("link:1", echo_method, {Buffer::allocate_zeroed(body_size)}, timeout);
+  };
+  ASSERT_OK(simulator_.run(send_call(0, 1min)));
+  std::optional<Result<Buffer>> response;
+  Condition has_response;
+  TaskGroup tasks;
+  tasks.spawn(store_result(send_call(300 * kibibyte, 1min), response, has_response));
+  // This timeout makes the connection send a ping, which the server receives after 30 s.
+  EXPECT_EQ(simulator_.run(send_call(0, 100ms)).status().code(), StatusCode::kDeadlineExceeded);
+  simulator_.run_for(50s);
+  ASSERT_TRUE(response);
+  EXPECT_OK(*response);
+}
+
 class ConnectionLoopTest : public RpcTest {
  protected:
   ConnectionLoopTest() {

@@ -1,6 +1,5 @@
 #include "base/metrics.h"
 #include "store_cluster/store_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -50,7 +49,7 @@ TEST(SlowStoreTest, PauseOfTheClientDoesNotDelayLaterFallbackPuts) {
 }
 
 TEST(SlowStoreTest, PartitionOfTheClientDoesNotDelayLaterFallbackPuts) {
-  expect_known_failure("the put took", []() -> Status {
+  const auto run_scenario = []() -> Status {
     StoreCluster cluster;
     VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(100)));
     for (const NodeId id : cluster.get_store_ids()) {
@@ -67,7 +66,17 @@ TEST(SlowStoreTest, PartitionOfTheClientDoesNotDelayLaterFallbackPuts) {
     const Duration duration = cluster.get_wall_time() - start_time;
     if (duration < 3s) return {};
     return make_error(StatusCode::kDeadlineExceeded, "the put took duration_ms={}", duration / 1ms);
-  });
+  };
+  EXPECT_OK(run_scenario());
+}
+
+TEST(SlowStoreTest, PutFailsWithinSecondsIfNoConnectionMakesProgress) {
+  StoreCluster cluster;
+  ASSERT_OK(cluster.put(cluster.create_objects(100)));
+  for (const NodeId id : cluster.get_store_ids()) cluster.get_store_host(id).pause();
+  const WallTime start_time = cluster.get_wall_time();
+  EXPECT_EQ(cluster.put(cluster.create_objects(100)).code(), StatusCode::kUnavailable);
+  EXPECT_LT((cluster.get_wall_time() - start_time) / 1s, 30);
 }
 
 }  // namespace

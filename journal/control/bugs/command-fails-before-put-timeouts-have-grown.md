@@ -1,8 +1,8 @@
 # A command fails over a very slow link although its fold later completes
 
-Date: 2027-01-09. Commit: 1764120. Status: open.
+Date: 2027-01-09. Commit: 1764120. Status: fixed.
 
-**Open. Found by** a model testing [the fix for slow links](../../disk/bugs/fold-fails-on-slow-link.md).
+**Found by** a model testing [the fix for slow links](../../disk/bugs/fold-fails-on-slow-link.md).
 
 **How it shows.** With 3 Mbit/s for all store ports and 8 MiB unfolded, a clone fails after 30 s with "cannot fold", and the fold ends after about 135 s. The status then asks for store nodes to return, although all are running. Nothing is lost.
 
@@ -10,4 +10,6 @@ Date: 2027-01-09. Commit: 1764120. Status: open.
 
 **Not tried.** A timeout of 60 s after the first expiry would also delay the error for stalled devices, and the fallback puts after a pause of most nodes. A fix needs a sign of progress within a request, such as the bytes that its connection has sent.
 
-**Test.** Expected to fail: `CommandOutlastsAFoldWhoseFirstPutsTimeOut`. It delays the puts by slow devices, not by a link.
+**Fix.** A put [fails only without progress](../../store/decisions/deadlines-on-progress.md).
+
+**Test.** `CommandOutlastsAFoldWhoseFirstPutsTimeOut`. It delays the puts by slow devices, not by a link.

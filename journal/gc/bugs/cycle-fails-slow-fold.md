@@ -1,6 +1,6 @@
 # A collection cycle failed the commands that awaited a slow fold
 
-Date: 2027-01-09. Commit: 7ed613a. Status: open.
+Date: 2027-01-09. Commit: 7ed613a. Status: fixed.
 
 **Found by** a model testing [folds over a slow link](../../disk/bugs/fold-fails-on-slow-link.md).
 
@@ -16,6 +16,6 @@ Rejected: repeating only the puts in progress, which passed in the simulator and
 
 **Cost.** The swept blocks are sent again.
 
-**Still open.** The commands fail if a second whole cycle falls into the repetition. With 32 MiB at 12 Mbit/s and a `gc_interval` of 5 s or 7 s, a clone failed so after 134 s and 163 s, and the fold had not completed after 300 s.
-The fold itself is retried without a limit, so more repetitions would only have replaced the error by a command that hangs, and hidden it from the status. A fix must make the cycle wait for the retention, or make the fold publish smaller cuts after such a failure; neither was built.
-`CommandOutlastsTwoPutsThatEachSpanACollectionCycle` is expected to fail.
+**A second cycle.** The commands still failed if a second whole cycle fell into the repetition. With 32 MiB at 12 Mbit/s and a `gc_interval` of 5 s or 7 s, a clone failed so after 134 s and 163 s, and the fold had not completed after 300 s.
+The fold itself is retried without a limit, so more repetitions would only have replaced the error by a command that hangs, and hidden it from the status. A fix must make the cycle wait for the retention, or make the fold publish smaller cuts after such a failure.
+The fold now [halves its cut](../../store/decisions/deadlines-on-progress.md): `CommandOutlastsTwoPutsThatEachSpanACollectionCycle` and `FoldShrinksUntilItFitsBetweenTwoCollectionCycles`.

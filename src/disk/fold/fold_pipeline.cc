@@ -198,7 +198,7 @@ FoldCut FoldPipeline::select_cut() const {
       blocked_disk_ids.insert(disk_id);
     }
   }
-  const uint64_t max_bytes = stream_.admission.get_max_fold_bytes();
+  const uint64_t max_bytes = std::min(max_cut_bytes_, stream_.admission.get_max_fold_bytes());
   if (blocked_disk_ids.empty()) return stream_.backlog.select_cut(max_bytes, {});
 
   const uint64_t batch_share =
@@ -252,18 +252,30 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
 
 Task<Status> FoldPipeline::fold_once() {
   VARVE_CO_RETURN_IF_ERROR(co_await select_skipped_disks(stream_, last_error_.ok()));
-  const GcEpoch previous_epoch = stream_.retained_epoch;
-  Status status = co_await try_fold(FoldScope::everything);
-  // A cycle can sweep the objects of a slow put or retention. That must not fail the commands that
-  // await this fold.
-  if (absl::IsNotFound(status) && stream_.retained_epoch != previous_epoch) {
-    status = co_await try_fold(FoldScope::everything);
-  }
+  Status status = co_await fold_between_cycles();
   if (absl::IsResourceExhausted(status)) status = co_await try_fold(FoldScope::entries_and_expiry);
   // Expiry must not wait for entries that fit only once it has freed space.
   if (absl::IsResourceExhausted(status)) (co_await try_fold(FoldScope::expiry)).IgnoreError();
   if (status.ok()) resume_retried_disk(stream_);
   co_return status;
+}
+
+// A cycle can sweep the objects of a slow put or retention. That must not fail the commands that
+// await this fold.
+Task<Status> FoldPipeline::fold_between_cycles() {
+  constexpr int max_attempt_count = 10;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const GcEpoch previous_epoch = stream_.retained_epoch;
+    const Status status = co_await try_fold(FoldScope::everything);
+    const bool has_met_cycle = stream_.retained_epoch != previous_epoch;
+    if (status.ok() && !has_met_cycle)
+      max_cut_bytes_ = 2 * std::min(max_cut_bytes_, UINT64_MAX / 2);
+    if (!absl::IsNotFound(status) || !has_met_cycle) co_return status;
+    if (is_rule_enforced("disk.swept_fold_halves_cut"))
+      max_cut_bytes_ =
+          std::max<uint64_t>(std::min(max_cut_bytes_, last_cut_bytes_) / 2, block_size);
+    if (attempt_count == max_attempt_count) co_return status;
+  }
 }
 
 Task<Status> FoldPipeline::try_fold(FoldScope scope) {
@@ -284,6 +296,7 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
     const FoldCut cut = select_scope_cut();
     VARVE_CO_RETURN_IF_ERROR(check_skipped_entries(cut));
     stream_.admission.begin_fold(cut);
+    last_cut_bytes_ = cut.bytes + cut.recovered_bytes;
     // Acquiring a disk with recovered entries is a request, so the next fold follows at once.
     if (cut.omits_recovered_entries) request_count = served_request_count_;
     std::vector<DiskFold> folds = select_disks(cut, scope);

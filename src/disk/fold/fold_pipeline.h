@@ -51,6 +51,8 @@ class FoldPipeline {
   // Returns the disks of cut, and those whose head must change for another reason.
   std::vector<DiskFold> select_disks(const FoldCut& cut, FoldScope scope) const;
   Task<Status> fold_once();
+  // Repeats, with half the cut, a fold whose objects a collection cycle has swept.
+  Task<Status> fold_between_cycles();
   Task<Status> try_fold(FoldScope scope);
   Task<Status> convert_entries(DiskFold& fold, store::ObjectWriter& writer,
                                BlockUploader& uploader);
@@ -66,6 +68,8 @@ class FoldPipeline {
   LayerMerger merger_;
   UploadWindow upload_window_;
   uint64_t threshold_bytes_ = 0;
+  uint64_t max_cut_bytes_ = UINT64_MAX;  // Lower while folds do not fit between two cycles.
+  uint64_t last_cut_bytes_ = 0;
   MonotonicTime last_fold_time_;
   BatchNumber requested_batch_{};
   uint64_t request_count_ = 0;

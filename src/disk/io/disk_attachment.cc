@@ -20,6 +20,8 @@ constexpr size_t min_allocation_patch_count = 128;
 constexpr size_t max_allocation_patch_count = 4096;
 constexpr size_t max_patches_per_block = 8;
 constexpr Duration put_timeout_without_etcd = 1s;
+// The write then goes through the log, instead of waiting for stalled devices.
+constexpr Duration put_timeout = 15s;
 constexpr Duration put_backoff = 10s;
 
 Status make_fenced_error(const OwnedDisk& disk) {
@@ -109,9 +111,9 @@ class DiskAttachment final : public ReadingAttachment {
     Task<Result<Buffer>> put = varve::disk::store_payload(get_store(), std::move(payload),
                                                           *stream_.gc_epoch, !has_neighbors);
     // A fallback node takes a copy only after it has recorded that in etcd.
-    if (stream_.context.meta.lacks_etcd())
-      put = run_with_timeout(put_timeout_without_etcd, std::move(put));
-    const Result<Buffer> reference = co_await put;
+    const Duration timeout =
+        stream_.context.meta.lacks_etcd() ? put_timeout_without_etcd : put_timeout;
+    const Result<Buffer> reference = co_await run_with_timeout(timeout, std::move(put));
     if (!reference.ok()) stream_.next_stored_write_time = stream_.context.get_deadline(put_backoff);
     co_return reference.value_or(Buffer());
   }

@@ -1,5 +1,7 @@
 #include "store/client/store_peers.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
@@ -14,18 +16,9 @@ namespace {
 constexpr size_t max_direct_read_count = 8;
 // A range counts as one more object in flight for each multiple of this size.
 constexpr uint64_t range_unit_size = 256 * kibibyte;
-constexpr int write_latency_multiple = 2;
-constexpr Duration max_write_timeout = 1min;
-// Outlasts a retry that waits for other nodes, up to max_write_timeout for each.
-constexpr Duration write_timeout_lifetime = 5min;
-// How long after a slow write its node counts as slow.
-constexpr Duration slow_node_duration = 1min;
-// A pause of this process adds at most twice this to the measured latency of a write.
-constexpr Duration latency_tick_interval = 500ms;
-
-Task<> count_latency_ticks(int64_t& tick_count) {
-  for (;; ++tick_count) co_await sleep_for(latency_tick_interval);
-}
+// A slow device and a stalled one differ only in whether they complete a write.
+constexpr Duration write_stall_timeout = 1min;
+constexpr Duration write_ping_interval = 1s;
 
 // Hedging diverts these from a failed node, so their timeout matters only if no other one is left.
 bool is_hedged_write(const StorePeers::Request& request, rpc::Method method) {
@@ -75,22 +68,49 @@ Task<Result<std::vector<bool>>> StorePeers::probe(Request request, std::vector<H
   co_return parse_presence_list(response, hashes.size());
 }
 
-Duration StorePeers::get_request_timeout(const Request& request, rpc::Method method) {
-  const Peer& peer = get_peer(request.node_id);
-  const bool is_extended = is_hedged_write(request, method) &&
-                           context_.runtime.get_monotonic_time() < peer.write_timeout_expiry_time;
-  return is_extended ? peer.write_timeout : options_.request_timeout;
+// With a fixed timeout, every retry over a slow link or to a slow device would fail again.
+Task<Result<Buffer>> StorePeers::call_until_stalled(NodeId id, std::string address,
+                                                    rpc::Method method, BufferChain body) {
+  Peer& peer = get_peer(id);
+  const MonotonicTime send_time = context_.runtime.get_monotonic_time();
+  const auto position = peer.write_send_times.insert(peer.write_send_times.end(), send_time);
+  const absl::Cleanup remove_send_time = [&] { peer.write_send_times.erase(position); };
+  std::optional<Result<Buffer>> response;
+  Condition has_response;
+  TaskGroup tasks;
+  tasks.spawn(store_result(context_.rpc.call(address, method, std::move(body), Duration::max()),
+                           response, has_response));
+  const auto send_ping = [&]() -> Task<> {
+    (co_await context_.rpc.call(address, rpc::ping_method, {}, write_ping_interval)).IgnoreError();
+  };
+  for (MonotonicTime progress_time = send_time; !response;) {
+    if (co_await has_response.wait_for(write_ping_interval) || response) break;
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (peer.writes.last_acknowledged_send_time <= send_time)
+      progress_time = std::max(progress_time, peer.writes.last_response_time);
+    if (now - progress_time >= write_stall_timeout) {
+      co_return make_error(StatusCode::kDeadlineExceeded,
+                           "store node_id={} has completed no write for {} s, so a put timed out",
+                           id, write_stall_timeout / 1s);
+    }
+    // A ping without a response makes the connection fail, unless it receives a report of progress.
+    if (now - peer.writes.last_response_time >= write_ping_interval) tasks.spawn(send_ping());
+  }
+  co_return *std::move(response);
 }
 
-// With a fixed timeout, every retry over a slow link or to a slow device would fail again.
-void StorePeers::record_write_latency(NodeId id, Duration latency) {
-  const Duration timeout = std::min(write_latency_multiple * latency, max_write_timeout);
-  if (timeout <= options_.request_timeout) return;
-  Peer& peer = get_peer(id);
+// Only writes that overlap this one count, so a former partition or pause has no effect.
+bool StorePeers::are_most_writes_as_slow(MonotonicTime send_time) const {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
-  if (now >= peer.write_timeout_expiry_time) peer.write_timeout = {};
-  peer.write_timeout = std::max(peer.write_timeout, timeout);
-  peer.write_timeout_expiry_time = now + write_timeout_lifetime;
+  const Duration min_latency = (now - send_time) / 2;
+  const size_t slow_count = std::ranges::count_if(peers_, [&](const auto& entry) {
+    const Peer& peer = entry.second;
+    const Channel& writes = peer.writes;
+    return (!peer.write_send_times.empty() && now - peer.write_send_times.front() >= min_latency) ||
+           (writes.last_response_time > send_time &&
+            writes.last_response_time - writes.last_acknowledged_send_time >= min_latency);
+  });
+  return 2 * slow_count > placement_.get_table()->members.size();
 }
 
 // A direct read has no timeout and reveals no table version, so it cannot be the last resort.
@@ -211,6 +231,7 @@ Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& chan
 
 Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel,
                                         const std::optional<MonotonicTime>& send_time) {
+  const MonotonicTime creation_time = context_.runtime.get_monotonic_time();
   Duration min_delay = channel.min_hedge_delay;
   if (channel.kind == health::RequestKind::put) {
     min_delay = std::max(
@@ -250,25 +271,10 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
       get_counter("varve_store_late_requests_total", "Store requests that were hedged.");
   timed_out_requests.Increment();
   if (send_time) suspect_node(request.node_id, channel.kind, *send_time);
-  // If most nodes have recently been this slow, a fallback node would only multiply the traffic.
-  const auto is_slow = [this](const Peer& peer) {
-    return context_.runtime.get_monotonic_time() + write_timeout_lifetime - slow_node_duration <
-           peer.write_timeout_expiry_time;
-  };
-  const auto are_most_nodes_slow = [&] {
-    const size_t slow_count =
-        std::ranges::count_if(peers_, [&](const auto& entry) { return is_slow(entry.second); });
-    return 2 * slow_count > placement_.get_table()->members.size();
-  };
-  const Peer& peer = get_peer(request.node_id);
-  const auto exceeds_recent_latencies = [&] {
-    return send_time && context_.runtime.get_monotonic_time() - *send_time >
-                            peer.write_timeout / write_latency_multiple + channel.min_hedge_delay;
-  };
-  while (channel.kind == health::RequestKind::put && is_slow(peer) && are_most_nodes_slow() &&
-         !exceeds_recent_latencies()) {
+  // The cause is then this node's link or the load, and a fallback node would only add traffic.
+  const MonotonicTime start_time = send_time.value_or(creation_time);
+  while (channel.kind == health::RequestKind::put && are_most_writes_as_slow(start_time))
     co_await sleep_for(channel.min_hedge_delay);
-  }
   request.handle_hedge_timeout();
 }
 
@@ -310,19 +316,13 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
     header.flags |= accepts_seal_token_flag;
     read_number = context_.seal_tokens.record_request(request.node_id);
   }
-  const MonotonicTime send_time = context_.runtime.get_monotonic_time();
-  // Ticks stop while this process is paused, which would otherwise make every node count as slow.
-  int64_t tick_count = 0;
-  TaskGroup tick_task;
-  if (is_hedged_write(request, method)) tick_task.spawn(count_latency_ticks(tick_count));
-  const Result<Buffer> body = co_await context_.rpc.call(
-      record->store_address(), method, encode_store_message(header, std::move(payload)),
-      get_request_timeout(request, method));
-  if (is_hedged_write(request, method) && (body.ok() || absl::IsDeadlineExceeded(body.status()))) {
-    const Duration elapsed = context_.runtime.get_monotonic_time() - send_time;
-    record_write_latency(request.node_id,
-                         std::min<Duration>(elapsed, (tick_count + 1) * latency_tick_interval));
-  }
+  BufferChain message = encode_store_message(header, std::move(payload));
+  Task<Result<Buffer>> exchange =
+      is_hedged_write(request, method)
+          ? call_until_stalled(request.node_id, record->store_address(), method, std::move(message))
+          : context_.rpc.call(record->store_address(), method, std::move(message),
+                              options_.request_timeout);
+  const Result<Buffer> body = co_await exchange;
   VARVE_CO_RETURN_IF_ERROR(body.status());
   co_return process_response(request, *body, read_number);
 }

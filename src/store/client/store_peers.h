@@ -1,5 +1,7 @@
 #pragma once
 
+#include <list>
+
 #include "meta/cluster/node_context.h"
 #include "runtime/semaphore.h"
 #include "store/client/headroom_estimator.h"
@@ -114,9 +116,7 @@ class StorePeers {
     ProcessId process_id{};
     uint64_t restart_count = 0;
     bool is_busy = false;
-    // Replaces request_timeout for hedged writes until write_timeout_expiry_time.
-    Duration write_timeout{};
-    MonotonicTime write_timeout_expiry_time = MonotonicTime::min();
+    std::list<MonotonicTime> write_send_times;  // Of the hedged writes in flight, oldest first.
     bool has_excluded_device = false;
   };
 
@@ -127,8 +127,12 @@ class StorePeers {
   template <typename T>
   Task<Result<T>> track_exchange(const Request& request, Channel& channel, uint64_t unit_count,
                                  Task<Result<T>> exchange);
-  Duration get_request_timeout(const Request& request, rpc::Method method);
-  void record_write_latency(NodeId id, Duration latency);
+  // Sends a hedged write, which has no fixed timeout. It fails if the node's connection stops
+  // making progress, or if the node has completed no earlier write for write_stall_timeout.
+  Task<Result<Buffer>> call_until_stalled(NodeId id, std::string address, rpc::Method method,
+                                          BufferChain body);
+  // True if most nodes have a concurrent write that has taken half as long as the one of send_time.
+  bool are_most_writes_as_slow(MonotonicTime send_time) const;
   bool may_read_directly(const Request& request, uint64_t unit_count);
   // Sends the request only if direct_reads is empty or fails. It takes unit_count of the window.
   Task<Result<std::vector<EncodedObject>>> read(Request request, rpc::Method method, Buffer payload,

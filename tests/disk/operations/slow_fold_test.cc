@@ -2,7 +2,6 @@
 #include "disk/disk_cluster.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -131,7 +130,7 @@ TEST(SlowFoldTest, CommandOutlastsAPutOfMetadataThatSpansACollectionCycle) {
 }
 
 TEST(SlowFoldTest, CommandOutlastsTwoPutsThatEachSpanACollectionCycle) {
-  expect_known_failure("cannot fold: unpublished objects .* were collected", []() -> Status {
+  const auto run_scenario = []() -> Status {
     DiskCluster cluster(1, {.max_fold_delay = 1h});
     VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
     VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
@@ -151,6 +150,32 @@ TEST(SlowFoldTest, CommandOutlastsTwoPutsThatEachSpanACollectionCycle) {
     VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
     cluster.run_for(1min);
     return result ? result->status() : absl::InternalError("the resize has not ended");
+  };
+  EXPECT_OK(run_scenario());
+}
+
+// Each put of more than 16 blocks is swept, as if it outlasted the interval of the cycles.
+TEST(SlowFoldTest, FoldShrinksUntilItFitsBetweenTwoCollectionCycles) {
+  expect_rule_is_necessary("disk.swept_fold_halves_cut", "were collected", []() -> Status {
+    DiskCluster cluster(1, {.max_fold_delay = 1h});
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("a"));
+    VARVE_ASSIGN_OR_RETURN(const TestClient client, cluster.attach(0, "a"));
+    for (int index = 0; index < 64; ++index)
+      VARVE_RETURN_IF_ERROR(cluster.write_text(client, fmt::format("{:4096}", index)));
+    auto& store = dynamic_cast<DelayedStoreClient&>(cluster.get_store(0));
+    store.delay_large_puts(/*min_block_count=*/17, 25s);
+    std::optional<Result<SequenceNumber>> result;
+    Condition has_result;
+    TaskGroup tasks;
+    tasks.spawn(store_result(
+        cluster.get_node(4).call(cluster.get_admin().resize_disk("a", 2 * test_disk_size)), result,
+        has_result));
+    for (int cycle_count = 0; cycle_count < 100 && !result; ++cycle_count) {
+      cluster.run_for(10s);
+      VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+    }
+    VARVE_RETURN_IF_ERROR(result ? result->status() : absl::InternalError("the resize hangs"));
+    return cluster.check_contents(0, "a", fmt::format("{:4096}", 63));
   });
 }
 

@@ -1,5 +1,4 @@
 #include "disk/disk_cluster.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -13,10 +12,8 @@ TEST(SlowFoldTest, CommandOutlastsAFoldWhoseFirstPutsTimeOut) {
   for (size_t index = 0; index < cluster.get_node_count(); ++index) {
     cluster.get_host(index).get_disk().get_options().latency = {12s, 12s};
   }
-  expect_known_failure("cannot fold: .*timed out", [&] {
-    auto resize = cluster.get_admin().resize_disk("a", 2 * test_disk_size);
-    return cluster.run(cluster.get_node(4).call(std::move(resize))).status();
-  });
+  auto resize = cluster.get_admin().resize_disk("a", 2 * test_disk_size);
+  EXPECT_OK(cluster.run(cluster.get_node(4).call(std::move(resize))));
 }
 
 }  // namespace
