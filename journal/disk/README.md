@@ -13,6 +13,7 @@ Generated by `scripts/index-journal`.
 | [A detachment is a log entry](decisions/detachments-in-the-log.md) | 2027-01-10 | current |
 | [The disk server](decisions/disk-server.md) | 2027-01-08 | current |
 | [Order the writes of a VM's disks with floors, and select states with cuts](decisions/floors-and-cuts.md) | 2027-01-10 | current |
+| [A fold always frees the log](decisions/fold-frees-the-log.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
 | [Moving the disk that causes the load](decisions/moving-the-dominant-disk.md) | 2027-01-08 | current |
 | [Pacing writes by the free backlog space](decisions/pacing-writes.md) | 2027-01-10 | current |
@@ -34,7 +35,6 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | open |
 | [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | limit |
 | [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | limit |
 | [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | limit |
@@ -76,6 +76,7 @@ Generated by `scripts/index-journal`.
 | [A replay failed with `not_found` during a partition](bugs/replay-fails-during-partition.md) | 2027-01-09 | fixed |
 | [A restore of several disks to one time broke the order of writes](bugs/restore-of-several-disks-broke-write-order.md) | 2027-01-10 | fixed |
 | [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |
+| [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | fixed |
 | [A node that returned from a partition fenced healthy owners](bugs/returning-node-fences-owners.md) | 2027-01-09 | fixed |
 | [Large transfers on a slow link were evicted for ever](bugs/slow-link-eviction.md) | 2027-01-09 | fixed |
 | [A stale request to a disk's owner was applied later](bugs/stale-owner-request.md) | 2027-01-09 | fixed |

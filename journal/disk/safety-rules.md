@@ -35,6 +35,10 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A fold takes the stream's own entries beside recovered ones. | `disk.fold_shares_with_recovered_entries` | `disk`: `WritesKeepAShareOfTheFoldAfterATakeover` | [pacing-writes](decisions/pacing-writes.md) |
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](decisions/disk-server.md) |
 | A fold shrinks until it fits between two collection cycles. | `disk.swept_fold_halves_cut` | `disk`: `FoldShrinksUntilItFitsBetweenTwoCollectionCycles` | [deadlines-on-progress](../store/decisions/deadlines-on-progress.md) |
+| A cycle keeps stored entries and their blocks. | `disk.stored_entries_are_roots` | `disk`: `OutlastCollection` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |
+| | `disk.mark_references_of_stored_entries` | `disk`: `TheirBlocksOutlastCollection` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |
+| A fold drops no detachment that its heads lack. | `disk.fold_relogs_detachments` | `disk`: `DetachmentOfASkippedDiskOutlastsItsOwner` | [detachments-in-the-log](decisions/detachments-in-the-log.md) |
+| Restores leave the space for a failed owner's last writes. | `disk.restore_leaves_fold_reserve` | `disk`: `LastWritesOfAFailedOwnerAreFoldedAfterRestoresHaveTakenTheirReserve` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |
 | A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](decisions/disk-server.md) |
 | A read needs the lease. | `disk.read_needs_lease` | `disk`: `IsolatedOwnerServesNoStaleRead` | [disk-server](decisions/disk-server.md) |
 | A reply raises its process's floor before the client sees it, also that of a resent write. | `gateway.reply_raises_floor` | `disk`: `ReplyRaisesTheFloor`, `ReplyToAResentWriteRaisesTheFloor` | [floors-and-cuts](decisions/floors-and-cuts.md) |

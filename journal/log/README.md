@@ -28,12 +28,12 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [Writes never resumed after a store outage had filled the log](bugs/copy-of-skipped-disk-waits-for-log-space.md) | 2027-01-09 | open |
 | [The first write of an idle stream waits without etcd and one log node](bugs/idle-stream-write-waits.md) | 2027-01-09 | limit |
 | [A takeover waits for one member after two others have restarted](bugs/takeover-waits-after-restarts.md) | 2027-01-09 | limit |
 | [Beside a lost node, a takeover or read waits for paused nodes](bugs/takeover-waits-for-paused-node.md) | 2027-01-09 | limit |
 | [Three short rollbacks shorten the log unnoticed](bugs/three-short-log-rollbacks.md) | 2027-01-09 | limit |
 | [An accepted loss reuses sequence numbers, and does not fence every client](bugs/accepted-loss-reuses-sequences.md) | 2027-01-09 | fixed |
+| [Writes never resumed after a store outage had filled the log](bugs/copy-of-skipped-disk-waits-for-log-space.md) | 2027-01-09 | fixed |
 | [Listing a new device first abandoned the log](bugs/first-directory-abandons-log.md) | 2027-01-09 | fixed |
 | [With full log devices, one large write blocked a takeover](bugs/full-log-device-blocks-takeover.md) | 2027-01-09 | fixed |
 | [A gateway took older nodes for unresponsive while it opened many disks](bugs/handshake-backlog-looks-unresponsive.md) | 2027-01-09 | fixed |

@@ -387,8 +387,10 @@ TEST(AttachmentLifetimeTest, MoveAfterManyDisconnectsDoesNotWaitForAStalledFold)
 }
 
 // The owner cannot commit the detachment before it fails.
-Status delete_after_unrecorded_disconnect(const char* address, Duration outage_duration) {
-  NbdDiskCluster cluster(/*is_shared=*/false);
+Status delete_after_unrecorded_disconnect(
+    const char* address, Duration outage_duration,
+    meta::ClusterVersion version = meta::supported_cluster_version) {
+  NbdDiskCluster cluster(/*is_shared=*/false, version);
   const auto client = cluster.connect(address);
   VARVE_RETURN_IF_ERROR(cluster.write(*client, text));
   const simulator::Host* const owner = &cluster.get_host(0);
@@ -405,15 +407,52 @@ Status delete_after_unrecorded_disconnect(const char* address, Duration outage_d
 
 TEST(AttachmentLifetimeTest, DisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {
   expect_rule_is_necessary("nbd.detachment_is_durable_before_reply", "is attached", [] {
-    return delete_after_unrecorded_disconnect(NbdDiskCluster::gateway_address, 100ms);
+    return delete_after_unrecorded_disconnect(NbdDiskCluster::gateway_address, 100ms,
+                                              meta::ClusterVersion::v2);
   });
   EXPECT_OK(delete_after_unrecorded_disconnect(NbdDiskCluster::gateway_address, 2min));
+  EXPECT_OK(delete_after_unrecorded_disconnect(NbdDiskCluster::gateway_address, 100ms));
 }
 
 TEST(AttachmentLifetimeTest, DirectDisconnectJustBeforeTheOwnerFailsLeavesNoWriter) {
   expect_rule_is_necessary("disk.takeover_adopts_detachments", "is attached", [] {
     return delete_after_unrecorded_disconnect(NbdDiskCluster::owner_address, 100ms);
   });
+}
+
+TEST(AttachmentLifetimeTest, DetachmentThatWasRecordedBeforeTheUpgradeOutlastsLaterOwners) {
+  NbdDiskCluster cluster(/*is_shared=*/false, meta::ClusterVersion::v2);
+  const auto client = cluster.connect(NbdDiskCluster::owner_address);
+  ASSERT_OK(cluster.write(*client, text));
+  cluster.run(client->disconnect());
+  cluster.run_for(100ms);
+  ASSERT_EQ(cluster.run_admin(find_live_disk(get_meta(cluster), "a"))->value.detachments_size(), 1);
+  cluster.set_cluster_version(meta::ClusterVersion::v3);
+  cluster.get_host(0).kill();
+  ASSERT_OK(cluster.attach(1, "a"));
+  cluster.get_host(1).kill();
+  EXPECT_OK(delete_without_force(cluster));
+}
+
+// No owner can fold, and the writer's entries were folded before it disconnected.
+TEST(AttachmentLifetimeTest, DetachmentAloneOutlastsMovesAndATakeover) {
+  DiskCluster cluster;
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient writer = attach_gateway(cluster, 0, "a").value();
+  ASSERT_OK(cluster.write_text(writer, text, 1));
+  ASSERT_OK(cluster.fold_disk("a"));
+  for (const size_t index : {0, 1, 2}) {
+    static_cast<DelayedStoreClient&>(cluster.get_store(index))
+        .delay_next_put(store::ObjectClass::metadata, 1h);
+  }
+  disconnect(cluster, writer);
+  for (const uint32_t node_id : {2, 3})
+    ASSERT_OK(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{node_id})));
+  cluster.run_for(5s);
+  const DiskRecord record = cluster.run_admin(find_live_disk(get_meta(cluster), "a"))->value;
+  EXPECT_EQ(record.detachments_size() + record.fenced_streams_size(), 0);
+  cluster.get_host(2).kill();
+  EXPECT_OK(delete_without_force(cluster));
 }
 
 TEST(AttachmentLifetimeTest, RecordKeepsItsDetachmentsWhenOlderSessionsDetach) {

@@ -10,6 +10,8 @@ Date: 2027-01-09. Commit: 61ed002. Status: fixed.
 
 **Fix.** The owner has the entries in memory. It copies them again when a holder of the copy is down, draining or removed, or has restarted. It checks that at each fold that skips the disk, so about every 30 s at least.
 
-**Tests.** `ItsCopyLeavesADrainingNode` and `ItsCopyOutlastsTheLossOfEveryLogInTurn`.
+The entries have since [moved to the store](../decisions/fold-frees-the-log.md), which repairs and drains them.
+
+**Test.** `ItsCopyOutlastsTheLossOfEveryLogInTurn`.
 
 **Cost.** Each such fold reads the records of the log nodes and of the copy from etcd, per skipped disk. Each restart of a holder causes a copy, at most one per 15 s. Drains of a holder took 2 to 18 s.

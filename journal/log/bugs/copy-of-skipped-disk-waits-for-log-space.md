@@ -1,6 +1,6 @@
 # Writes never resumed after a store outage had filled the log
 
-Date: 2027-01-09. Commit: 61ed002. Status: open.
+Date: 2027-01-09. Commit: 61ed002. Status: fixed.
 
 **Found** by a model testing the [skipping of disks](../../disk/bugs/unfoldable-write-stops-its-stream.md), which caused it.
 
@@ -10,8 +10,8 @@ Date: 2027-01-09. Commit: 61ed002. Status: open.
 
 **Fix.** A copy is abandoned after 5 s without a new stream or a durable batch. For the next 15 s the disk is folded like any other, so the fold succeeds once the block is back. The controller deletes the abandoned stream.
 
-**Open.** While the block stays lost and the log has no space for the copy, the other disks of that server thread are not folded. Keeping one disk's batches in a stream that drops the others' would need a new format.
+**Second fix.** While the block stayed lost and the log had no space for the copy, the other disks of that server thread were not folded. The entries now [go to the store](../../disk/decisions/fold-frees-the-log.md), and the copy is deleted.
 
-**Tests.** `FoldsResumeOnceTheBlockReturns`, and `DiskWhoseCopyDoesNotFitInTheLogStopsNoOtherFold`, which is expected to fail.
+**Tests.** `FoldsResumeOnceTheBlockReturns`, and `DiskWhoseCopyDoesNotFitInTheLogStopsNoOtherFold`.
 
-**Cost.** A log that stalls for 5 s during a copy stops the other disks' folds for 15 s more. Each attempt can fill the log until its stream is deleted. Not measured.
+**Cost of the first fix.** A log that stalls for 5 s during a copy stops the other disks' folds for 15 s more. Each attempt can fill the log until its stream is deleted. Not measured.

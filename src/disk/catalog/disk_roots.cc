@@ -67,6 +67,20 @@ Task<Status> add_snapshot_roots(meta::MetaStore& meta, const CatalogSnapshot& ca
   co_return Status();
 }
 
+Status add_stored_entry_roots(const CatalogSnapshot& catalog, DiskRoots& roots) {
+  if (!is_rule_enforced("disk.stored_entries_are_roots")) return {};
+  const size_t initial_count = roots.table_hashes.size();
+  for (const VersionedDisk& disk : catalog.disks) {
+    for (const std::string& chunk : disk.value.stored_entries().chunks()) {
+      VARVE_ASSIGN_OR_RETURN(const Hash hash, parse_hash(chunk));
+      roots.table_hashes.push_back(hash);
+    }
+  }
+  if (roots.table_hashes.size() > initial_count)
+    roots.stream_ids.push_back(stored_entries_stream_id);
+  return {};
+}
+
 }  // namespace
 
 Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStore& store,
@@ -117,6 +131,7 @@ Task<Result<DiskRoots>> list_disk_roots(meta::MetaStore& meta, store::ObjectStor
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(pin.value.head()));
     roots.heads.emplace_back(head_hash, "(an open export)");
   }
+  VARVE_CO_RETURN_IF_ERROR(add_stored_entry_roots(catalog, roots));
   VARVE_CO_RETURN_IF_ERROR(co_await add_intent_roots(meta, catalog.revision, roots));
   VARVE_CO_RETURN_IF_ERROR(co_await add_snapshot_roots(meta, catalog, roots));
   co_return roots;

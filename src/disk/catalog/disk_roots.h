@@ -5,8 +5,12 @@
 
 namespace varve::disk {
 
+// Stands for the stored entries of all disks, which refer to blocks as a stream's log does.
+inline constexpr StreamId stored_entries_stream_id{};
+
 struct DiskRoots {
-  std::vector<Hash> table_hashes;  // Objects to keep; the heads in them that count are in heads.
+  // Objects to keep: tables, whose heads that count are in heads, and chunks of stored entries.
+  std::vector<Hash> table_hashes;
   // The heads of disks, deleted disks, images, snapshots, intents and pins, each with the name to
   // report it by.
   std::vector<std::pair<Hash, std::string>> heads;

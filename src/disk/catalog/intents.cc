@@ -26,6 +26,7 @@ void apply_intent(DiskRecord& record, const Intent& intent) {
   change_size(record, intent.disk().size_bytes());
   record.set_epoch(record.epoch() + 1);
   record.clear_fenced_streams();
+  record.clear_stored_entries();
   record.mutable_floor_leads()->MergeFrom(intent.disk().floor_leads());
   // An attachment that a newer one's write has revoked, which only the head records, gets no
   // successor.

@@ -5,7 +5,6 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/retention_holds.h"
-#include "disk/fold/entry_copy.h"
 #include "disk/fold/skipped_disks.h"
 #include "disk/fold/stored_payload.h"
 #include "disk/fold/striped_payload.h"
@@ -84,7 +83,7 @@ Task<Status> FoldPipeline::wait_for_request(MonotonicTime deadline, Priority pri
   bool is_extended = false;
   while (served_request_count_ < request_number || stream_.backlog.get_folded_batch() < batch) {
     if (stream_.writer->is_fenced()) co_return absl::AbortedError("the owner has been fenced");
-    // The caller may hold the disk's operation_mutex, which the copy of its entries needs.
+    // The caller may hold the disk's operation_mutex, which store_unfolded_entries needs.
     if (disk != nullptr && !disk->fold_failure.error.ok() && !last_error_.ok())
       co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", disk->fold_failure.error);
     // Past the first deadline, a fold that fails ends the wait.
@@ -113,11 +112,6 @@ void FoldPipeline::add_to_status(DiskServerStatus& status) const {
   for (const auto& [disk_id, disk] : stream_.disks) {
     if (disk->is_closed()) continue;
     add_error(disk->fold_failure.error, now - disk->fold_failure.first_time);
-    if (has_single_domain_copy(stream_.context, *disk)) {
-      status.wait_reasons.push_back(
-          fmt::format("the unfolded writes of disk '{}' may be in one failure domain",
-                      disk->record.value.name()));
-    }
   }
   if (progress_time_ && now - *progress_time_ >= stall_duration) {
     status.wait_reasons.push_back(

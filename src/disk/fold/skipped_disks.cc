@@ -1,9 +1,7 @@
 #include "disk/fold/skipped_disks.h"
 
-#include <spdlog/spdlog.h>
-
 #include "disk/catalog/disk_point.h"
-#include "disk/fold/entry_copy.h"
+#include "disk/fold/stored_entries.h"
 
 namespace varve::disk {
 
@@ -11,40 +9,8 @@ namespace {
 
 constexpr Duration min_retry_delay = 1s;
 constexpr Duration max_retry_delay = 30s;
-// Lets the controller delete an abandoned or replaced copy before the next one takes log space.
-constexpr Duration copy_retry_delay = 15s;
 
 bool is_skipped(const OwnedDisk& disk) { return disk.fold_failure.is_skipped && !disk.is_closed(); }
-
-// Until a copy succeeds the disk is folded like any other, since only that frees its log space.
-Task<Status> copy_or_include_disk(StreamState& stream, std::shared_ptr<OwnedDisk> disk) {
-  FoldFailure& failure = disk->fold_failure;
-  if (stream.context.runtime.get_monotonic_time() >= failure.next_copy_time) {
-    const Status status = co_await copy_unfolded_entries(stream, disk);
-    if (status.ok()) co_return status;
-    if (absl::IsAborted(status)) {
-      co_return make_error(StatusCode::kUnavailable, "{}, and its entries were not copied: {}",
-                           failure.error, status);
-    }
-    spdlog::warn("cannot copy the entries that cannot be folded disk={} error={}",
-                 disk->record.value.name(), status);
-    failure.next_copy_time = stream.context.get_deadline(copy_retry_delay);
-  }
-  failure.is_skipped = false;
-  co_return Status();
-}
-
-// A failure leaves the former copy in place, so it does not fail the fold.
-Task<> repair_copy(StreamState& stream, std::shared_ptr<OwnedDisk> disk) {
-  FoldFailure& failure = disk->fold_failure;
-  if (stream.context.runtime.get_monotonic_time() < failure.next_repair_time) co_return;
-  if (!(co_await has_impaired_copy(stream.context, *disk)).value_or(false)) co_return;
-  if (const Status status = co_await copy_unfolded_entries(stream, disk); !status.ok()) {
-    spdlog::warn("cannot repair the copy of the entries that cannot be folded disk={} error={}",
-                 disk->record.value.name(), status);
-  }
-  failure.next_repair_time = stream.context.get_deadline(copy_retry_delay);
-}
 
 }  // namespace
 
@@ -81,13 +47,20 @@ Task<Status> select_skipped_disks(StreamState& stream, bool may_retry) {
       (*next_disk)->fold_failure.retry_time <= stream.context.runtime.get_monotonic_time()) {
     (*next_disk)->fold_failure.is_skipped = false;
   }
+  // Until the upgrade is complete, check_skipped_entries keeps the entries in the log.
+  if (!stream.context.membership.has_version(meta::ClusterVersion::v3)) co_return Status();
   for (const std::shared_ptr<OwnedDisk>& disk : disks) {
-    const SequenceNumber visible_sequence = disk->unfolded.get_visible_sequence();
-    if (!is_skipped(*disk) || visible_sequence <= disk->unfolded.get_folded_sequence()) continue;
-    if (visible_sequence > disk->fold_failure.copied_sequence) {
-      VARVE_CO_RETURN_IF_ERROR(co_await copy_or_include_disk(stream, disk));
-    } else {
-      co_await repair_copy(stream, disk);
+    const SequenceNumber safe_sequence =
+        std::max(disk->unfolded.get_folded_sequence(), get_stored_sequence(disk->record.value));
+    if (!is_skipped(*disk) || disk->unfolded.get_visible_sequence() <= safe_sequence) continue;
+    if (const Status status = co_await store_unfolded_entries(stream, disk); !status.ok()) {
+      // Only a fold of the disk itself may fit, or the objects that it needs may have returned.
+      if (absl::IsResourceExhausted(status)) {
+        disk->fold_failure.is_skipped = false;
+        continue;
+      }
+      co_return make_error(StatusCode::kUnavailable, "{}, and its entries were not stored: {}",
+                           disk->fold_failure.error, status);
     }
   }
   co_return Status();
@@ -95,10 +68,9 @@ Task<Status> select_skipped_disks(StreamState& stream, bool may_retry) {
 
 Status check_skipped_entries(const FoldCut& cut) {
   for (const auto& [disk_id, disk_cut] : cut.disks) {
-    const FoldFailure& failure = disk_cut.disk->fold_failure;
-    if (is_skipped(*disk_cut.disk) && disk_cut.last_sequence > failure.copied_sequence) {
-      return failure.error;
-    }
+    const OwnedDisk& disk = *disk_cut.disk;
+    if (is_skipped(disk) && disk_cut.last_sequence > get_stored_sequence(disk.record.value))
+      return disk.fold_failure.error;
   }
   return {};
 }

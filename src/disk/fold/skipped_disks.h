@@ -13,8 +13,7 @@ Status record_fold_failure(OwnedDisk& disk, const Status& status);
 MonotonicTime get_next_retry_time(const StreamState& stream);
 
 // Sets FoldFailure::is_skipped for the next fold, which retries at most one disk and only if
-// may_retry, and copies the entries of the skipped disks out of the stream's log. A disk whose copy
-// the log does not take is not skipped. A copy with an impaired holder is replaced.
+// may_retry, and moves the entries of the skipped disks from the log to the store.
 Task<Status> select_skipped_disks(StreamState& stream, bool may_retry);
 // Fails if the log cannot drop the batches of cut, since they have a skipped disk's only copies.
 Status check_skipped_entries(const FoldCut& cut);

@@ -3,7 +3,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "disk/catalog/disk_roots.h"
 #include "disk/catalog/retry.h"
+#include "disk/fold/stored_entries.h"
 #include "disk/fold/stored_payload.h"
 #include "disk/fold/striped_payload.h"
 #include "disk/protocol/owner_protocol.h"
@@ -38,7 +40,27 @@ Task<Status> mark_fenced_stream(ServerContext& context, StreamId stream_id, GcEp
   co_return co_await mark_references(context.store, std::move(references), gc_epoch);
 }
 
+// Entries that have left a record since the cycle began were folded, and the fold marked them.
+Task<Status> mark_stored_entries(ServerContext& context, GcEpoch gc_epoch) {
+  if (!is_rule_enforced("disk.mark_references_of_stored_entries")) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  for (const VersionedDisk& disk : catalog.disks) {
+    if (!disk.value.has_stored_entries()) continue;
+    auto entries = co_await load_stored_entries(context.store, disk.value.stored_entries());
+    if (!entries.ok()) {
+      co_return make_error(StatusCode::kUnavailable, "cannot read the unfolded writes of '{}': {}",
+                           disk.value.name(), entries.status());
+    }
+    std::erase_if(*entries, [](const UnfoldedEntry& entry) { return !entry.header.has_reference; });
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await mark_references(context.store, *std::move(entries), gc_epoch));
+  }
+  co_return Status();
+}
+
 Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id, GcEpoch gc_epoch) {
+  if (stream_id == stored_entries_stream_id)
+    co_return co_await mark_stored_entries(context, gc_epoch);
   VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
                             co_await read_record<log::StreamRecord>(
                                 context.meta, log::get_stream_key(stream_id), ReadMode::current));
@@ -134,7 +156,7 @@ Task<Status> mark_own_unfolded_blocks(StreamState& stream, GcEpoch gc_epoch) {
   if (!is_rule_enforced("disk.mark_references_of_live_streams")) co_return Status();
   std::vector<UnfoldedEntry> references;
   for (const auto& [disk_id, disk] : stream.disks) {
-    // Recovered entries are marked with the fenced stream that holds them.
+    // Recovered entries are marked with the fenced stream or the stored entries that hold them.
     for (const UnfoldedEntry& entry : disk->unfolded.get_entries()) {
       if (entry.header.has_reference && entry.header.disk_epoch == disk->get_epoch())
         references.push_back(entry);

@@ -7,6 +7,7 @@
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
 #include "disk/fold/unfolded_marking.h"
+#include "disk/operations/fold_reserve.h"
 #include "disk/operations/history_expiry.h"
 #include "history/history_queries.h"
 
@@ -55,6 +56,7 @@ Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bo
                             co_await find_writable_disk(context_.meta, version.name));
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion resolved,
                             co_await server_.resolve_version(record, version.point));
+  VARVE_CO_RETURN_IF_ERROR(co_await wait_for_folds_of_failed_owners(context_));
   OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
   request.mutable_restore()->set_sequence(get_value(resolved.sequence));
   request.mutable_restore()->set_is_forced(is_forced);

@@ -6,6 +6,7 @@
 #include "disk/catalog/intents.h"
 #include "disk/catalog/quota.h"
 #include "disk/catalog/retry.h"
+#include "disk/operations/fold_reserve.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 
@@ -36,6 +37,7 @@ struct DiskCreator::Creation {
 
 Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(disk.name));
+  VARVE_CO_RETURN_IF_ERROR(co_await wait_for_folds_of_failed_owners(context_));
   Creation creation{disk, guard};
   DiskRecord& record = creation.record;
   record.set_id(disk.id != DiskId{} ? get_value(disk.id)

@@ -6,6 +6,7 @@
 
 #include "base/slices.h"
 #include "disk/catalog/retry.h"
+#include "disk/operations/fold_reserve.h"
 #include "disk/operations/member_holds.h"
 #include "disk/operations/restore_commit.h"
 #include "disk/operations/restore_sources.h"
@@ -53,6 +54,7 @@ Task<Result<meta::Transaction>> prepare_removal_of_excess_intents(OperationExecu
 Task<Result<std::vector<Intent>>> begin_holding(OperationExecution& execution,
                                                 const OperationRequest& request) {
   const Duration timeout = execution.get_context().options.operation_timeout;
+  VARVE_CO_RETURN_IF_ERROR(co_await wait_for_folds_of_failed_owners(execution.get_context()));
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Intent> intents,
                             co_await publish_restore_sources(execution, request));
   meta::Transaction transaction;

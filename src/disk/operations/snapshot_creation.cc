@@ -6,6 +6,7 @@
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
 #include "disk/operations/cut.h"
+#include "disk/operations/fold_reserve.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "meta/transaction_runner.h"
@@ -61,6 +62,7 @@ class SnapshotSet {
           source.point = version.get_fixed_point();
           co_return Status();
         }));
+    VARVE_CO_RETURN_IF_ERROR(co_await wait_for_folds_of_failed_owners(context_));
     common_fields_.set_created_at_ns(
         context_.get_cluster_time().wall_time.time_since_epoch().count());
     co_return co_await retry_with_backoff(context_.options.operation_timeout,

@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "disk/fold/stored_entries.h"
 #include "disk/state/attachment_rules.h"
 #include "runtime/combinators.h"
 
@@ -17,8 +18,9 @@ constexpr Duration detachment_read_timeout = 5s;
 // The record names a stream for a moment after the fold, when its copies may already be lost.
 bool are_entries_folded(const FencedStream& stream, const OwnedDisk& disk) {
   const SequenceNumber last_sequence{stream.last_sequence()};
-  return last_sequence != SequenceNumber{} &&
-         last_sequence <= disk.unfolded.get_folded_sequence() &&
+  const SequenceNumber safe_sequence =
+      std::max(disk.unfolded.get_folded_sequence(), get_stored_sequence(disk.record.value));
+  return last_sequence != SequenceNumber{} && last_sequence <= safe_sequence &&
          is_rule_enforced("disk.takeover_skips_folded_streams");
 }
 
@@ -32,6 +34,27 @@ bool adopt_detachments(OwnedDisk& disk, std::span<const log::RecoveredEntry> ent
     has_detachments = true;
   }
   return has_detachments;
+}
+
+Task<Status> adopt_stored_entries(store::ObjectStore& store, OwnedDisk& disk) {
+  const DiskRecord& record = disk.record.value;
+  if (get_stored_sequence(record) <= disk.unfolded.get_folded_sequence()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<UnfoldedEntry> entries,
+                            co_await load_stored_entries(store, record.stored_entries()));
+  for (UnfoldedEntry& entry : entries) {
+    const SequenceNumber sequence = entry.header.sequence;
+    if (sequence <= disk.unfolded.get_folded_sequence()) continue;
+    if (sequence != get_next(disk.unfolded.get_last_sequence())) {
+      co_return make_error(StatusCode::kDataLoss,
+                           "the stored entries of '{}' continue with sequence={} after sequence={}",
+                           record.name(), sequence, disk.unfolded.get_last_sequence());
+    }
+    disk.append_entry(std::move(entry));
+    disk.unfolded.make_visible(sequence);
+    co_await yield_if_due(Priority::client);
+  }
+  disk.fold_failure.skipped_sequence = disk.unfolded.get_last_sequence();
+  co_return Status();
 }
 
 }  // namespace
@@ -164,6 +187,7 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
       fenced_stream.set_has_detachments(list.ok() && adopt_detachments(*disk, list->entries));
     }
   }
+  VARVE_CO_RETURN_IF_ERROR(co_await adopt_stored_entries(context_.store, *disk));
   for (size_t index = 0; FencedStream & fenced_stream : fenced_streams) {
     const std::optional<StreamEntries>& entries = unfolded_lists[index++];
     if (!entries) {

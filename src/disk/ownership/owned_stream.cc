@@ -5,6 +5,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/compat/recorded_detachments.h"
+#include "disk/fold/stored_entries.h"
 #include "disk/state/detachment_log.h"
 #include "meta/gc_epoch.h"
 
@@ -16,8 +17,7 @@ constexpr Duration lease_poll_interval = 20ms;
 
 bool can_drop_fenced_streams(const StreamState& stream, const OwnedDisk& disk) {
   return !disk.record.value.fenced_streams().empty() &&
-         disk.recovered.get_last_sequence() == SequenceNumber{} &&
-         disk.fold_failure.copied_sequence <= disk.unfolded.get_folded_sequence() &&
+         disk.recovered.get_last_sequence() <= get_stored_sequence(disk.record.value) &&
          are_detachments_durable(stream, disk);
 }
 
@@ -31,6 +31,11 @@ bool is_idle(const StreamState& stream, const OwnedDisk& disk) {
 bool does_release_await_fold(const StreamState& stream, const OwnedDisk& disk) {
   return !disk.attachments.get_detachments().empty() && is_idle(stream, disk) &&
          disk.fold_failure.error.ok() && !disk.is_held();
+}
+
+bool has_folded_stored_entries(const OwnedDisk& disk) {
+  return disk.record.value.has_stored_entries() &&
+         get_stored_sequence(disk.record.value) <= disk.unfolded.get_folded_sequence();
 }
 
 // Only before cluster version 3.
@@ -64,6 +69,7 @@ DiskRecord make_unowned_record(const OwnedDisk& disk, DiskRecord record) {
   record.set_head(serialize_hash(disk.history->get_head_hash()));
   record.clear_owner_stream_id();
   record.clear_fenced_streams();
+  record.clear_stored_entries();
   return record;
 }
 
@@ -260,7 +266,7 @@ Task<> OwnedStream::maintain_records() {
           ((has_new_detachments && !is_eager) || does_release_await_fold(state_, *disk)))
         fold_pipeline_.request_fold(Priority::fold);
       if (is_periodic ? has_new_detachments || can_drop_fenced_streams(state_, *disk) ||
-                            is_release_due(*disk)
+                            has_folded_stored_entries(*disk) || is_release_due(*disk)
                       : has_new_detachments && is_eager) {
         unrelease_or_update_disks.push_back(disk);
       }
@@ -279,6 +285,7 @@ Task<> OwnedStream::release_or_update_disk(std::shared_ptr<OwnedDisk> disk,
   const Semaphore::Permit lock = std::move(operation_lock);
   DiskRecord record = disk->record.value;
   if (can_drop_fenced_streams(state_, *disk)) record.clear_fenced_streams();
+  if (has_folded_stored_entries(*disk)) record.clear_stored_entries();
   // Both fail only if the stream is fenced, which leaves the record to the next owner.
   (co_await (is_release_due(*disk) ? release_disk(*disk, record) : update_record(*disk, record)))
       .IgnoreError();

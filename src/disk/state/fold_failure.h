@@ -12,14 +12,8 @@ struct FoldFailure {
   Status error;
   MonotonicTime first_time;
   MonotonicTime retry_time;
-  MonotonicTime next_copy_time = MonotonicTime::min();  // No copy begins earlier.
-  MonotonicTime next_repair_time = MonotonicTime::min();
   bool is_skipped = false;  // By the running fold.
-  // The entries through this one are also in a fenced stream that the disk's record names.
-  SequenceNumber copied_sequence{};
-  // That stream was written while no second failure domain was available, or none responded.
-  bool is_copy_in_one_domain = false;
-  // The entries through this one have left the backlog without being folded.
+  // The entries through this one are in the record's stored_entries, and not in the backlog.
   SequenceNumber skipped_sequence{};
 };
 

@@ -7,16 +7,15 @@
 #include "gc/cycle_record.h"
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
 
 const std::string lost_text(block_size, 'a');
 
-class LostReferenceTest : public testing::Test, public DiskCluster {
- protected:
-  LostReferenceTest() : DiskCluster(1, {.max_fold_delay = 1h}, /*cache_bytes=*/0) {
+class LostReferenceCluster : public DiskCluster {
+ public:
+  LostReferenceCluster() : DiskCluster(1, {.max_fold_delay = 1h}, /*cache_bytes=*/0) {
     for (const char* name : {"damaged", "intact"}) EXPECT_OK(create_disk(name));
     const TestClient client = attach(0, "damaged").value();
     EXPECT_OK(write_reference(client, lost_text, store_text(client, lost_text)));
@@ -55,6 +54,8 @@ class LostReferenceTest : public testing::Test, public DiskCluster {
     return {};
   }
 };
+
+class LostReferenceTest : public testing::Test, public LostReferenceCluster {};
 
 TEST_F(LostReferenceTest, BlocksNeitherCollectionNorFolds) {
   destroy_copies();
@@ -152,13 +153,14 @@ TEST_F(UnfoldableDiskTest, KeepsItsWritesThroughTakeoversUntilTheBlockReturns) {
     ASSERT_OK(fold_disk("intact"));
     remove_unnamed_data();
     expect_unfolded_writes(client);
-    EXPECT_EQ(read_damaged_record().fenced_streams_size(), 1);
+    EXPECT_EQ(read_damaged_record().fenced_streams_size(), 0);
+    EXPECT_EQ(read_damaged_record().stored_entries().last_sequence(), 4);
   }
   restore_lost_block(2);
   ASSERT_OK(fold_disk("damaged"));
   remove_unnamed_data();
   EXPECT_OK(check_contents(2, "damaged", patched_text));
-  EXPECT_EQ(read_damaged_record().fenced_streams_size(), 0);
+  EXPECT_FALSE(read_damaged_record().has_stored_entries());
 }
 
 TEST_F(UnfoldableDiskTest, ItsWritesWaitUntilTheBlockReturns) {
@@ -192,18 +194,12 @@ TEST_F(UnfoldableDiskTest, HoldsNoLogOfItsFormerOwnerAfterAMove) {
   expect_unfolded_writes(attach(2, "damaged").value());
 }
 
-TEST_F(UnfoldableDiskTest, ItsCopyLeavesADrainingNode) {
-  get_node(3).update_record([](meta::NodeRecord& record) { record.set_is_draining(true); });
-  run_for(1min);
+TEST_F(UnfoldableDiskTest, ItsWritesAreInNoLog) {
   const DiskRecord record = read_damaged_record();
-  ASSERT_EQ(record.fenced_streams_size(), 1);
-  const log::StreamRecord copy = read_stream(StreamId{record.fenced_streams(0).stream_id()});
-  EXPECT_THAT(
-      log::list_distinct_nodes(log::list_batch_holders(copy)),
-      testing::AllOf(testing::SizeIs(4), testing::Not(testing::Contains(get_node(3).get_id()))));
+  EXPECT_EQ(record.stored_entries().last_sequence(), 4);
+  EXPECT_EQ(record.fenced_streams_size(), 0);
   run_for(1min);
-  EXPECT_EQ(read_damaged_record().fenced_streams(0).stream_id(),
-            record.fenced_streams(0).stream_id());
+  EXPECT_TRUE(read_stream(StreamId{record.owner_stream_id()}).has_idle_after_batch());
 }
 
 TEST_F(UnfoldableDiskTest, ItsCopyOutlastsTheLossOfEveryLogInTurn) {
@@ -218,68 +214,62 @@ TEST_F(UnfoldableDiskTest, ItsCopyOutlastsTheLossOfEveryLogInTurn) {
   expect_unfolded_writes(attach(1, "damaged").value());
 }
 
-// Nodes 0 to 2 are in one failure domain, and nodes 3 and 4 in another.
-class SingleDomainCopyTest : public LostReferenceTest {
- protected:
-  SingleDomainCopyTest() {
-    for (size_t index = 0; index < node_count; ++index) {
-      get_node(index).update_record(
-          [&](meta::NodeRecord& record) { record.set_failure_domain(index < 3 ? "a" : "b"); });
-    }
-    run_for(1s);
-    destroy_copies();
-    EXPECT_OK(write_text(attach(0, "damaged").value(), "patch"));
-    EXPECT_OK(write_text(attach(0, "intact").value(), "more"));
+// Only the store keeps the unfolded writes of "damaged", and no owner marks their blocks.
+Status read_stored_entries_after_collection() {
+  LostReferenceCluster cluster;
+  cluster.destroy_copies();
+  const TestClient client = cluster.attach(0, "damaged").value();
+  VARVE_RETURN_IF_ERROR(cluster.write_text(client, "patch"));
+  // The entries take several chunks, and one of them is compressed.
+  std::string text(48 * block_size, 'z');
+  for (int write_count = 0; write_count < 8; ++write_count) {
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.submit_and_wait(
+        client, {.offset = 2 * block_size, .length = 48 * block_size, .payload = to_bytes(text)})));
+    if (write_count < 7) std::ranges::generate(text, std::mt19937(write_count));
   }
-
-  // Makes a fold copy the entries of "damaged". The administering node may be unreachable.
-  void trigger_copy() {
-    EXPECT_OK(run(get_node(0).call(get_admin(0).resolve_range("intact", {}))));
-  }
-
-  void set_second_domain_state(meta::NodeState state) {
-    for (const size_t index : {3, 4}) {
-      get_node(index).update_record([&](meta::NodeRecord& record) { record.set_state(state); });
-    }
-    run_for(100ms);
-  }
-
-  bool is_single_domain_reported() {
-    const DiskServerStatus status = run(get_node(0).call(get_service(0).get_status()));
-    return std::ranges::count(
-               status.wait_reasons,
-               "the unfolded writes of disk 'damaged' may be in one failure domain") > 0;
-  }
-
-  StreamId get_copy_id() { return StreamId{read_damaged_record().fenced_streams(0).stream_id()}; }
-
-  void expect_one_replacement() {
-    const StreamId former_id = get_copy_id();
-    run_for(1min);
-    const StreamId copy_id = get_copy_id();
-    EXPECT_NE(copy_id, former_id);
-    EXPECT_THAT(log::list_distinct_nodes(log::list_batch_holders(read_stream(copy_id))),
-                testing::SizeIs(node_count));
-    EXPECT_FALSE(is_single_domain_reported());
-    run_for(2min);
-    EXPECT_EQ(get_copy_id(), copy_id);
-  }
-};
-
-TEST_F(SingleDomainCopyTest, IsReportedAndReplacedAfterAPartition) {
-  for (const size_t index : {3, 4}) get_network().partition(get_host(0), get_host(index));
-  trigger_copy();
-  EXPECT_TRUE(is_single_domain_reported());
-  get_network().unblock_all();
-  expect_one_replacement();
+  const std::string referenced_text(block_size, 'c');
+  const Buffer reference = cluster.store_text(client, referenced_text);
+  VARVE_RETURN_IF_ERROR(
+      cluster.run(cluster.submit_and_wait(client, {.offset = block_size,
+                                                   .length = block_size,
+                                                   .payload = to_bytes(referenced_text),
+                                                   .reference = reference})));
+  VARVE_RETURN_IF_ERROR(cluster.fold_disk("intact"));
+  EXPECT_EQ(cluster.read_damaged_record().stored_entries().chunks_size(), 2);
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_node(0)));
+  VARVE_RETURN_IF_ERROR(cluster.attach(1, "intact").status());
+  for (int cycle = 0; cycle < 3; ++cycle) VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+  VARVE_ASSIGN_OR_RETURN(const TestClient reader, cluster.attach(1, "damaged"));
+  VARVE_ASSIGN_OR_RETURN(const std::string contents,
+                         cluster.read_text(reader, block_size, 49 * block_size));
+  return contents == referenced_text + text ? Status() : absl::DataLossError("wrong contents");
 }
 
-TEST_F(SingleDomainCopyTest, IsReportedAndReplacedAfterADomainWasMarkedDown) {
-  set_second_domain_state(meta::NODE_STATE_DOWN);
-  trigger_copy();
-  EXPECT_TRUE(is_single_domain_reported());
-  set_second_domain_state(meta::NODE_STATE_UP);
-  expect_one_replacement();
+TEST(StoredEntriesTest, OutlastCollection) {
+  expect_rule_is_necessary("disk.stored_entries_are_roots", "store node has",
+                           read_stored_entries_after_collection);
+}
+
+TEST(StoredEntriesTest, TheirBlocksOutlastCollection) {
+  expect_rule_is_necessary("disk.mark_references_of_stored_entries", "store node has",
+                           read_stored_entries_after_collection);
+}
+
+// The fold that frees the batch of the detachment writes no head for its disk.
+TEST(StoredEntriesTest, DetachmentOfASkippedDiskOutlastsItsOwner) {
+  expect_rule_is_necessary("disk.fold_relogs_detachments", "is attached", []() -> Status {
+    LostReferenceCluster cluster;
+    cluster.destroy_copies();
+    const TestClient client = cluster.attach(0, "damaged").value();
+    VARVE_RETURN_IF_ERROR(cluster.write_text(client, "patch"));
+    cluster.get_node(0).get_runtime().run_in_scope([&] { client.get_attachment().detach(); });
+    cluster.run_for(100ms);
+    VARVE_RETURN_IF_ERROR(cluster.fold_disk("intact"));
+    cluster.get_host(0).kill();
+    VARVE_RETURN_IF_ERROR(cluster.write_text(cluster.attach(1, "intact").value(), lost_text));
+    VARVE_RETURN_IF_ERROR(cluster.fold_disk("intact"));
+    return cluster.run_admin(cluster.get_admin().delete_disk("damaged"));
+  });
 }
 
 // The log has no space for a copy of the entries of "damaged".
@@ -310,7 +300,9 @@ TEST_F(UncopyableDiskTest, FoldsResumeOnceTheBlockReturns) {
 }
 
 TEST_F(UncopyableDiskTest, DiskWhoseCopyDoesNotFitInTheLogStopsNoOtherFold) {
-  expect_known_failure("cannot fold.*needs a missing object", [&] { return fold_disk("intact"); });
+  ASSERT_OK(fold_disk("intact"));
+  EXPECT_EQ(run(get_node(0).call(get_service(0).get_status())).unfolded_bytes, 0);
+  EXPECT_EQ(read_text(client, 0, 5).value_or(""), "patch");
 }
 
 using StalledFoldTest = LostReferenceTest;

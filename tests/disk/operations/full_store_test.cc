@@ -4,19 +4,18 @@
 
 #include "disk/disk_cluster.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
 
 // Node 0 owns "large", which holds nearly all data, and "kept".
-class FullStoreTest : public testing::Test, public DiskCluster {
- protected:
+class FullStoreCluster : public DiskCluster {
+ public:
   static constexpr uint32_t large_size = 8 * mebibyte;
   static constexpr Duration retention = 1h;
   static constexpr Duration short_retention = 3min;
 
-  FullStoreTest() : DiskCluster(1, {.max_fold_delay = 1h}) {}
+  FullStoreCluster() : DiskCluster(1, {.max_fold_delay = 1h}) {}
 
   void create_disks(Duration large_retention = retention) {
     NewDisk disk = make_new_disk("large", large_size);
@@ -107,6 +106,8 @@ class FullStoreTest : public testing::Test, public DiskCluster {
   TestClient large;
   TestClient kept;
 };
+
+class FullStoreTest : public testing::Test, public FullStoreCluster {};
 
 TEST_F(FullStoreTest, WriteWaitsAMinuteForADownNodeThatHasSpace) {
   create_disks();
@@ -255,11 +256,32 @@ TEST_F(FullStoreTest, LastWritesAreFoldedBeforeRestoresTakeTheirReserve) {
   EXPECT_OK(fold_disk("kept"));
 }
 
-TEST_F(FullStoreTest, LastWritesOfAFailedOwnerAreFoldedAfterRestoresHaveTakenTheirReserve) {
-  create_disks();
-  ASSERT_OK(write_text(kept, "kept"));
-  leave_write_without_space();
-  expect_known_failure("cannot fold", [&] { return fold_disk("kept"); });
+// Node 0 fails with an unfolded write, and "large" is restored until the cluster refuses that.
+class FailedOwnerOfFullStore : public FullStoreCluster {
+ public:
+  Status fold_after_restores() {
+    create_disks();
+    VARVE_RETURN_IF_ERROR(write_text(kept, "kept"));
+    VARVE_RETURN_IF_ERROR(run(start_node(0)));
+    VARVE_RETURN_IF_ERROR(attach(1, "large").status());
+    fill_devices(1536 * kibibyte);
+    const auto restore_disk = [&] {
+      return run_admin(get_admin().restore_in_place({"large", SequenceNumber{1}}, true)).status();
+    };
+    Status refusal;
+    while (refusal.ok()) refusal = restore_disk();
+    if (absl::IsResourceExhausted(refusal))
+      return absl::InternalError("restores have used up the reserve before the fold");
+    VARVE_RETURN_IF_ERROR(fold_disk("kept"));
+    EXPECT_THAT(refusal.message(), testing::HasSubstr("the last writes of 'kept'"));
+    VARVE_RETURN_IF_ERROR(check_contents(node_count - 1, "kept", "kept"));
+    return restore_disk();
+  }
+};
+
+TEST(FoldReserveTest, LastWritesOfAFailedOwnerAreFoldedAfterRestoresHaveTakenTheirReserve) {
+  expect_rule_is_necessary("disk.restore_leaves_fold_reserve", "used up the reserve",
+                           [] { return FailedOwnerOfFullStore().fold_after_restores(); });
 }
 
 TEST_F(FullStoreTest, HistoryExpiresBesideAWriteThatCannotBeFolded) {
