@@ -1,0 +1,78 @@
+"""The changes of one disk that the Cinder driver composes. Each can be repeated after a failure."""
+
+import contextlib
+import dataclasses
+from collections.abc import Iterator
+
+from varve import NotFoundError, ProjectClient
+from varve.openstack.export_file import ExportFile
+
+
+@dataclasses.dataclass(frozen=True)
+class DiskHandle:
+    project: ProjectClient
+    name: str
+
+    def format_location(self) -> str:
+        return f"{self.project.name}/{self.name}"
+
+    def grow_to(self, size_bytes: int) -> None:
+        if self.project.get_disk(self.name)["size_bytes"] < size_bytes:
+            self.project.update_disk(self.name, size_bytes=size_bytes)
+
+    def attach_host(self, host: str) -> str:
+        """Returns the export name of the host's one valid attachment."""
+        attachments = [attachment for attachment in self.project.list_attachments(self.name)
+                       if attachment["state"] == "valid"]
+        for attachment in attachments:
+            if attachment["host"] == host:
+                return attachment["export_name"]
+        # Cinder attaches an unshared volume to a second host only to move its instance. The first
+        # write there revokes the source's attachment, which stays valid if the move fails earlier.
+        is_migration = bool(attachments) and not self.project.get_disk(self.name)["shared"]
+        return self.project.create_attachment(self.name, host, migrate=is_migration)["export_name"]
+
+    def detach_host(self, host: str | None) -> None:
+        """Fences host, or every host if it is None."""
+        while True:  # A concurrent restore replaces the listed attachments.
+            try:
+                attachments = [attachment for attachment in self.project.list_attachments(self.name)
+                               if host in (None, attachment["host"])]
+            except NotFoundError:
+                return
+            if not attachments:
+                return
+            for attachment in attachments:
+                with contextlib.suppress(NotFoundError):
+                    self.project.delete_attachment(self.name, attachment["id"], force=True)
+
+    @contextlib.contextmanager
+    def open_export(self, host: str, socket_path: str) -> Iterator[ExportFile]:
+        export_name = self.attach_host(host)
+        try:
+            with ExportFile(socket_path, export_name) as export_file:
+                yield export_file
+        finally:
+            self.detach_host(host)
+
+
+def list_group_disks(project: ProjectClient, group_name: str) -> set[str]:
+    try:
+        return {member["name"] for member in project.get_group(group_name)["disks"]}
+    except NotFoundError:
+        return set()
+
+
+def set_group_disks(project: ProjectClient, group_name: str, disk_names: set[str]) -> None:
+    """Varve has no empty groups, so the group exists only while disk_names is not empty."""
+    current_names = list_group_disks(project, group_name)
+    if not current_names & disk_names:
+        if current_names:
+            project.delete_group(group_name)
+        if disk_names:
+            project.create_group(group_name, sorted(disk_names))
+        return
+    if current_names - disk_names:
+        project.remove_group_disks(group_name, sorted(current_names - disk_names))
+    if disk_names - current_names:
+        project.add_group_disks(group_name, sorted(disk_names - current_names))
