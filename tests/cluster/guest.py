@@ -54,14 +54,16 @@ def create_busybox_tree(directory, init_script):
 class GuestFiles:
     """A kernel, its initramfs, and an ext4 root image."""
 
-    def __init__(self, directory):
-        unpack_kernel(directory / "kernel")
-        self.kernel_path = next((directory / "kernel/boot").glob("vmlinuz-*"))
+    def __init__(self, directory, kernel_directory=None):
+        if kernel_directory is None:
+            kernel_directory = directory / "kernel"
+            unpack_kernel(kernel_directory)
+        self.kernel_path = next((kernel_directory / "boot").glob("vmlinuz-*"))
 
         tree = directory / "initramfs"
         create_busybox_tree(tree, INITRAMFS_INIT)
         for name in MODULE_NAMES:
-            shutil.copy(next((directory / "kernel").glob(f"**/{name}.ko")), tree)
+            shutil.copy(next(kernel_directory.glob(f"**/{name}.ko")), tree)
         self.initramfs_path = directory / "initramfs.cpio"
         run_program("sh", "-c", 'find . | busybox cpio -o -H newc > "$0"', self.initramfs_path,
                     cwd=tree)

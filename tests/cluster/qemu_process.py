@@ -14,15 +14,20 @@ def format_server(address):
 
 
 class Qemu:
-    """Its node "root" is export_name. Leaving the context kills it, without NBD_CMD_DISC."""
+    """Its node "root" is export_name, unless address is None.
+
+    Leaving the context kills it, without NBD_CMD_DISC.
+    """
 
     def __init__(self, address, export_name="disk", *arguments, reconnect_delay=600,
                  command_prefix=()):
-        options = (f"driver=nbd,node-name=root,{format_server(address)},export={export_name},"
-                   f"reconnect-delay={reconnect_delay}")
+        if address is not None:
+            options = (f"driver=nbd,node-name=root,{format_server(address)},export={export_name},"
+                       f"reconnect-delay={reconnect_delay}")
+            arguments = ("-blockdev", options, *arguments)
         self.process = subprocess.Popen(
             [*command_prefix, "qemu-system-x86_64", "-machine", "none", "-nodefaults", "-display",
-             "none", "-qmp", "stdio", "-blockdev", options, *arguments],
+             "none", "-qmp", "stdio", *arguments],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
         self.execute("qmp_capabilities")
 

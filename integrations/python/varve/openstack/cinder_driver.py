@@ -16,7 +16,7 @@ from typing import Any
 
 from cinder import coordination, exception, interface
 from cinder.image import image_utils
-from cinder.volume import configuration, driver, volume_utils
+from cinder.volume import configuration, driver, driver_utils, volume_utils
 from eventlet import tpool
 from oslo_config import cfg
 
@@ -91,6 +91,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.configuration.append_config_values(OPTIONS)
+        self._token_store = driver_utils.VolumeDriverUtils(PROTOCOL, self.db)
         register_connector()
 
     @staticmethod
@@ -320,11 +321,11 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         """Returns the secret of a viewer's token, which Cinder's database keeps by its name."""
         for token in project.list_tokens():
             if token["name"].startswith(_LOOKUP_TOKEN_PREFIX):
-                for row in self.driver_utils.get_driver_initiator_data(project.name):
+                for row in self._token_store.get_driver_initiator_data(project.name):
                     if row["key"] == token["name"]:
                         return str(row["value"])
         token = project.issue_token(_LOOKUP_TOKEN_PREFIX + uuid.uuid4().hex, "viewer")
-        self.driver_utils.insert_driver_initiator_data(project.name, token["name"], token["token"])
+        self._token_store.insert_driver_initiator_data(project.name, token["name"], token["token"])
         return token["token"]
 
     @_convert_errors()
