@@ -10,6 +10,7 @@ Generated by `scripts/index-journal`.
 | [The control plane and the command line](decisions/control-plane.md) | 2027-01-08 | current |
 | [Commands that destroy or misread](decisions/destructive-commands.md) | 2027-01-08 | current |
 | [The HTTP API translates into the changes of the command line](decisions/http-api.md) | 2027-01-10 | current |
+| [OpenStack gets a project per tenant, and Nova looks up export names](decisions/openstack.md) | 2027-01-10 | current |
 | [Peer health and failed devices](decisions/peer-health.md) | 2027-01-08 | current |
 
 ## Measurements

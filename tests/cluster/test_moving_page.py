@@ -34,7 +34,8 @@ class Move:
         run_program("qemu-img", "convert", "-O", "qcow2", self._save_expected(), self.old_path)
         self.qemu = Qemu(None, None, "-machine", "pc", "-qmp",
                          f"unix:{directory}/qmp.sock,server=on,wait=off", "-S", "-blockdev",
-                         f"driver=qcow2,node-name=old,file.driver=file,file.filename={self.old_path}",
+                         "driver=qcow2,node-name=old,file.driver=file,"
+                         f"file.filename={self.old_path}",
                          "-device", "virtio-blk-pci,id=guest,drive=old")
 
     def _save_expected(self):

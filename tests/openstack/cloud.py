@@ -11,6 +11,7 @@ import json
 import os
 import re
 import subprocess
+import textwrap
 import threading
 import uuid
 from pathlib import Path
@@ -59,7 +60,7 @@ def format_module_command(module, program_name):
 def read_documented_backend():
     page = (REPOSITORY / "docs/openstack.md").read_text()
     config = configparser.RawConfigParser()
-    config.read_string(re.search(r"```ini\n(.*?)```", page, re.DOTALL)[1])
+    config.read_string(textwrap.dedent(re.search(r"```ini\n(.*?) *```", page, re.DOTALL)[1]))
     return dict(config.items("varve"))
 
 
@@ -164,6 +165,9 @@ class Cloud:
     def get_libvirt_uri(self, host):
         return f"qemu+unix:///system?socket={STATE_DIRECTORY}/{host}/run/libvirt/libvirt-sock"
 
+    def read_log(self, name):
+        return (STATE_DIRECTORY / f"{name}.log").read_text(errors="replace")
+
     def print_errors(self):
         for path in sorted(STATE_DIRECTORY.glob("*.log")):
             lines = [line for line in path.read_text(errors="replace").splitlines()
@@ -179,8 +183,7 @@ class Cloud:
     def _wait_until(self, predicate, description):
         def check_processes_and_predicate():
             for name, process in list(self._processes.items()):
-                assert process.poll() is None, (
-                    f"{name} exited: {(STATE_DIRECTORY / f'{name}.log').read_text()[-3000:]}")
+                assert process.poll() is None, f"{name} exited: {self.read_log(name)[-3000:]}"
             return predicate()
 
         wait_until(check_processes_and_predicate, description)

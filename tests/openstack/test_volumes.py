@@ -56,7 +56,9 @@ def test_images_are_cloned_evicted_written_and_uploaded(tenant, tmp_path):
                   for index in (0, 0, 1, 2)]
     assert ({image["name"] for image in tenant.project.list_images()}
             == {f"glance-{id}" for id in image_ids[1:]})
-    assert len(list(tenant.project.list_images(deleted=True))) in (1, 3)
+    evicted_images = [image["name"] for image in tenant.project.list_images(deleted=True)
+                      if image.get("deleted_at")]
+    assert evicted_images == [f"glance-{image_ids[0]}"]
     for volume_id, index in zip(volume_ids, (0, 0, 1, 2)):
         assert tenant.read_volume(volume_id, 4096) == contents[index][:4096]
 
@@ -212,7 +214,7 @@ def test_existing_disk_is_managed_once_and_released(cloud, tenant):
     session = cloud.create_admin_session(tenant.session.project_id)
     volume_id = manage_disk("available")
     tenant.write_volume(volume_id, b"end", 2 * GIBIBYTE - 3)
-    tenant.delete("volume", manage_disk("error_managing"))
+    tenant.delete("volume", manage_disk("error"))
     tenant.call_cinder_as_admin("POST", f"volumes/{volume_id}/action", {"os-unmanage": None})
     tenant.wait_until_deleted("volume", volume_id)
     assert tenant.project.get_disk("moved")["labels"] == {"vm": "web"}

@@ -76,6 +76,11 @@ def _parse_settings(extra_specs: Mapping[str, str]) -> dict[str, Any]:
     return settings
 
 
+def _is_shared(extra_specs: Mapping[str, str]) -> bool:
+    """volume.multiattach does not serve: the copy that a retype creates has its source's."""
+    return extra_specs.get("multiattach") == "<is> True"
+
+
 def _require_consistent_group(group: Any) -> None:
     if not volume_utils.is_group_a_cg_snapshot_type(group):
         raise NotImplementedError("Cinder itself handles a group without consistent snapshots")
@@ -147,7 +152,8 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     def _create_disk(self, volume: Any, source: str | None = None) -> ModelUpdate:
         if volume.encryption_key_id:
             raise exception.InvalidVolumeType(reason="Varve does not support encrypted volumes")
-        settings = _parse_settings(volume.volume_type.extra_specs if volume.volume_type else {})
+        extra_specs = volume.volume_type.extra_specs
+        settings = _parse_settings(extra_specs)
         disk = DiskHandle(self._ensure_project(volume), volume.name)
         size_bytes = volume.size * _GIBIBYTE
         if source:  # A clone would otherwise inherit the limits of its source's volume type.
@@ -155,11 +161,12 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         # Cinder repeats a creation that has failed, possibly after the disk was created.
         with contextlib.suppress(AlreadyExistsError):
             disk.project.create_disk(disk.name, size_bytes=None if source else size_bytes,
-                                     source=source, shared=bool(volume.multiattach),
+                                     source=source, shared=_is_shared(extra_specs),
                                      labels={_VOLUME_LABEL: volume.id}, **settings)
         disk.grow_to(size_bytes)
         self._join_group(volume, disk)
-        return {"provider_location": disk.format_location()}
+        # A retype that copies the volume finishes by adopting the copy's multiattach.
+        return {"provider_location": disk.format_location(), "multiattach": _is_shared(extra_specs)}
 
     def _clone_disk(self, volume: Any, source_volume: Any,
                     snapshot_name: str | None = None) -> ModelUpdate:
@@ -209,9 +216,8 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
                diff: Mapping[str, Any], host: Mapping[str, Any]) -> bool:
         disk = self._locate_disk(volume)
         extra_specs = new_type["extra_specs"]
-        needs_sharing = extra_specs.get("multiattach") == "<is> True"
         if (not self._is_same_cluster(host)
-                or disk.project.get_disk(disk.name)["shared"] != needs_sharing):
+                or disk.project.get_disk(disk.name)["shared"] != _is_shared(extra_specs)):
             return False
         disk.project.update_disk(disk.name, **{**self._get_default_limits(disk.project),
                                                **_parse_settings(extra_specs)})
@@ -250,14 +256,15 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
             record = disk.project.get_disk(disk.name)
             if record["labels"].get(_VOLUME_LABEL, volume.id) != volume.id:
                 raise exception.ManageExistingAlreadyManaged(volume_ref=disk.format_location())
-            if record["shared"] != bool(volume.multiattach):
+            extra_specs = volume.volume_type.extra_specs
+            if record["shared"] != _is_shared(extra_specs):
                 raise exception.ManageExistingVolumeTypeMismatch(
-                    reason=f"shared={record['shared']} differs from "
-                    f"multiattach={volume.multiattach}")
-            disk.grow_to(volume.size * _GIBIBYTE)
+                    reason=f"shared={record['shared']} differs from the extra spec multiattach")
+            # Cinder sets volume.size only afterwards.
+            disk.grow_to(self.manage_existing_get_size(volume, existing_ref) * _GIBIBYTE)
             disk.project.update_disk(
                 disk.name, labels={**record["labels"], _VOLUME_LABEL: volume.id},
-                **_parse_settings(volume.volume_type.extra_specs))
+                **_parse_settings(extra_specs))
         return {"provider_location": disk.format_location()}
 
     @_convert_errors()
@@ -306,6 +313,10 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     def initialize_connection(self, volume: Any, connector: Mapping[str, Any],
                               initiator_data: Any = None) -> dict[str, Any]:
         disk = self._locate_disk(volume)
+        if volume.multiattach and not disk.project.get_disk(disk.name)["shared"]:
+            raise exception.InvalidVolume(
+                reason=f"volume_id={volume.id} allows multiattach, but its disk has one writer; "
+                "retype it to a type with the extra spec multiattach")
         token = self._ensure_lookup_token(disk.project)
         with coordination.COORDINATOR.get_lock(f"varve-{volume.id}-attachments"):
             export_name = disk.attach_host(connector["host"])

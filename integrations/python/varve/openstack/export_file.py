@@ -6,7 +6,7 @@ import os
 from collections.abc import Iterator
 from typing import Any
 
-import nbd
+import nbd  # type: ignore[import]
 
 _MAX_REQUEST_BYTES = 4 << 20
 

@@ -2,14 +2,17 @@
 
 import dataclasses
 import logging
+from collections.abc import Mapping
 from typing import Any
 
 from lxml import etree
+from nova import exception
 from nova.compute import task_states
-from nova.virt.libvirt import config, driver
+from nova.virt.libvirt import config, driver, migration
 from nova.virt.libvirt.volume import volume
 
 from varve import Client, VarveError
+from varve.models import Attachment
 from varve.openstack import PROTOCOL
 
 LOG = logging.getLogger(__name__)
@@ -22,6 +25,7 @@ _TASK_STATES_WITH_MEMORY = (task_states.MIGRATING, task_states.RESUMING)
 
 _format_stock_disk = config.LibvirtConfigGuestDisk.format_dom
 _parse_stock_disk = config.LibvirtConfigGuestDisk.parse_dom
+_get_stock_migration_xml = migration.get_updated_guest_xml
 
 
 @dataclasses.dataclass(frozen=True)
@@ -54,11 +58,39 @@ def _parse_disk(disk: Any, element: Any) -> None:
                                            element.xpath("string(driver/@error_policy)"))
 
 
+def _list_valid_attachments(data: Mapping[str, Any]) -> list[Attachment]:
+    client = Client(data["api_urls"], token=data["auth_token"], ca_data=data["ca_certificate"],
+                    attempt_timeout_seconds=_LOOKUP_TIMEOUT_SECONDS,
+                    retry_timeout_seconds=_LOOKUP_TIMEOUT_SECONDS)
+    attachments = client.select_project(data["project"]).list_attachments(data["disk"])
+    return [attachment for attachment in attachments if attachment["state"] == "valid"]
+
+
+def _get_migration_xml(instance: Any, guest: Any, migrate_data: Any, *args: Any,
+                       **kwargs: Any) -> Any:
+    """Refuses to give a fenced guest, whose disk was restored, the destination's valid attachment.
+
+    The destination's export name is fixed by now, so a later restore revokes that too.
+    """
+    export_names = {disk.serial: disk.source_name for disk in guest.get_all_disks()}
+    for mapping in migrate_data.bdms if "bdms" in migrate_data else ():
+        if mapping.connection_info.get("driver_volume_type") != PROTOCOL:
+            continue
+        attachments = _list_valid_attachments(mapping.connection_info["data"])
+        export_name = export_names.get(mapping.serial)
+        if export_name not in [attachment["export_name"] for attachment in attachments]:
+            raise exception.MigrationError(
+                reason=f"the guest's export_name={export_name} was revoked, as by a restore of "
+                f"volume_id={mapping.serial}; the instance needs a hard reboot")
+    return _get_stock_migration_xml(instance, guest, migrate_data, *args, **kwargs)
+
+
 def register_volume_driver() -> None:
     driver.VOLUME_DRIVERS[PROTOCOL] = f"{__name__}.VarveVolumeDriver"
     # To detach a disk, Nova parses and formats its XML. The stock class fails on a Unix socket.
     config.LibvirtConfigGuestDisk.format_dom = _format_disk
     config.LibvirtConfigGuestDisk.parse_dom = _parse_disk
+    migration.get_updated_guest_xml = _get_migration_xml
 
 
 class VarveVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
@@ -73,17 +105,14 @@ class VarveVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
         if instance.task_state in _TASK_STATES_WITH_MEMORY:
             return
         data = connection_info["data"]
-        client = Client(data["api_urls"], token=data["auth_token"], ca_data=data["ca_certificate"],
-                        attempt_timeout_seconds=_LOOKUP_TIMEOUT_SECONDS,
-                        retry_timeout_seconds=_LOOKUP_TIMEOUT_SECONDS)
         try:
-            attachments = client.select_project(data["project"]).list_attachments(data["disk"])
+            attachments = _list_valid_attachments(data)
         except VarveError as error:
             LOG.warning("Using the stored export_name=%s, since its lookup failed: %s",
                         data["export_name"], error)
             return
         export_names = [attachment["export_name"] for attachment in attachments
-                        if attachment["host"] == data["host"] and attachment["state"] == "valid"]
+                        if attachment["host"] == data["host"]]
         if export_names and data["export_name"] not in export_names:
             LOG.info("Replacing export_name=%s with %s", data["export_name"], export_names[-1])
             data["export_name"] = export_names[-1]
