@@ -1,5 +1,6 @@
 #include "control/control_plane.h"
 
+#include "control/backup_queries.h"
 #include "control/collection_queries.h"
 #include "control/control_methods.h"
 #include "control/grants.h"
@@ -143,6 +144,10 @@ Task<Result<admin::QueryResponse>> ControlPlane::run_query(admin::Query query) {
     case admin::Query::kDescribeProject:
     case admin::Query::kListTokens:
       co_return co_await run_project_query(context_.meta, std::move(query));
+    case admin::Query::kListHeads:
+      co_return co_await list_disk_heads(context_, history_.get_store());
+    case admin::Query::kSelectCut:
+      co_return co_await select_folded_cut(context_, disks_, history_, query.select_cut());
     case admin::Query::kListGroups:
       co_return co_await describe_groups(context_.meta, query.list_groups());
     case admin::Query::kReadGroupTimeline:

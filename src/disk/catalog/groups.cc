@@ -1,5 +1,7 @@
 #include "disk/catalog/groups.h"
 
+#include <absl/strings/numbers.h>
+
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "disk/catalog/disk_point.h"
@@ -12,8 +14,10 @@ constexpr std::string_view group_key_prefix = "groups/";
 
 using VersionedGroup = meta::Versioned<GroupRecord>;
 
+constexpr std::string_view member_key_prefix = "group_members/";
+
 std::string get_member_key(uint64_t disk_id) {
-  return fmt::format("group_members/{:016x}", disk_id);
+  return fmt::format("{}{:016x}", member_key_prefix, disk_id);
 }
 
 Status make_missing_group_error(std::string_view name) {
@@ -171,6 +175,20 @@ Task<Result<std::vector<GroupListing>>> list_groups(meta::MetaStore& meta, std::
     first_index += group.disks.size();
   }
   co_return groups;
+}
+
+Task<Result<std::map<DiskId, std::string>>> read_group_names(meta::MetaStore& meta,
+                                                             meta::Revision revision) {
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await meta.list(std::string(member_key_prefix), revision));
+  std::map<DiskId, std::string> group_names;
+  for (const meta::KeyValue& entry : listing.entries) {
+    uint64_t disk_id = 0;
+    if (!absl::SimpleHexAtoi(entry.key.substr(member_key_prefix.size()), &disk_id))
+      co_return make_error(StatusCode::kDataLoss, "etcd has the malformed key '{}'", entry.key);
+    group_names[DiskId{disk_id}] = entry.value;
+  }
+  co_return group_names;
 }
 
 void add_group_creation(meta::Transaction& transaction, std::string_view name,

@@ -32,6 +32,10 @@ struct GroupListing {
 // Returns the group name, or all groups of its project by name if its local name is empty.
 Task<Result<std::vector<GroupListing>>> list_groups(meta::MetaStore& meta, std::string name);
 
+// Returns the group of each disk that was in one at revision, for all projects.
+Task<Result<std::map<DiskId, std::string>>> read_group_names(meta::MetaStore& meta,
+                                                             meta::Revision revision);
+
 // transaction then fails if the name is taken, or if one of members is in a group.
 void add_group_creation(meta::Transaction& transaction, std::string_view name,
                         std::span<const DiskRecord> members);

@@ -1,0 +1,101 @@
+#include "control/backup_queries.h"
+
+#include "control/admin_conversions.h"
+#include "disk/catalog/groups.h"
+#include "disk/catalog/stream_table.h"
+#include "history/history_queries.h"
+#include "runtime/combinators.h"
+
+namespace varve::control {
+namespace {
+
+constexpr size_t max_concurrent_table_count = 32;
+
+// Omits the tables that cannot be read, so that they delay the backup of no other disk.
+Task<std::map<StreamId, disk::StreamTable>> load_stream_tables(store::ObjectStore& store,
+                                                               const disk::StreamRecords& streams) {
+  std::vector<StreamId> stream_ids;
+  for (const auto& [id, stream] : streams) stream_ids.push_back(id);
+  std::map<StreamId, disk::StreamTable> tables;
+  const auto load_table = [&](size_t index) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const Hash root,
+                              parse_hash(streams.at(stream_ids[index]).value.root()));
+    VARVE_CO_ASSIGN_OR_RETURN(auto table, co_await disk::StreamTable::load(store, root));
+    tables.emplace(stream_ids[index], std::move(table));
+    co_return Status();
+  };
+  (co_await attempt_each_concurrently(stream_ids.size(), max_concurrent_table_count, load_table))
+      .IgnoreError();
+  co_return tables;
+}
+
+std::string find_head(const disk::DiskRecord& record,
+                      const std::map<StreamId, disk::StreamTable>& tables) {
+  if (record.has_hold()) return {};
+  if (record.owner_stream_id() == 0) return record.head();
+  const auto table = tables.find(StreamId{record.owner_stream_id()});
+  if (table == tables.end()) return {};
+  const Result<Hash> head = table->second.resolve_head(record);
+  return head.ok() ? serialize_hash(*head) : std::string();
+}
+
+bool is_exact(const std::vector<disk::CutPoint>& cut) {
+  return std::ranges::none_of(cut, &disk::CutPoint::may_be_unordered);
+}
+
+}  // namespace
+
+Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
+                                                   store::ObjectStore& store) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("a backup"));
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog,
+                            co_await disk::read_catalog(context.meta));
+  VARVE_CO_ASSIGN_OR_RETURN(auto group_names,
+                            co_await disk::read_group_names(context.meta, catalog.revision));
+  const auto tables = co_await load_stream_tables(store, catalog.streams);
+  admin::QueryResponse response;
+  for (const auto& [record, revision] : catalog.disks) {
+    if (record.is_deleted() || record.is_temporary()) continue;
+    admin::DiskHead& head = *response.add_heads();
+    *head.mutable_disk() = convert_disk(record, {});
+    head.set_head(find_head(record, tables));
+    head.set_group_name(group_names[DiskId{record.id()}]);
+  }
+  co_return response;
+}
+
+Task<Result<admin::QueryResponse>> select_folded_cut(meta::NodeContext context,
+                                                     DiskAdminProxy disks,
+                                                     history::HistoryContext& history,
+                                                     admin::SelectCut request) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("a backup"));
+  if (request.names().empty() || std::cmp_greater(request.names_size(), disk::max_group_size)) {
+    co_return make_error(StatusCode::kInvalidArgument, "a cut has 1 to {} disks, not {}",
+                         disk::max_group_size, request.names_size());
+  }
+  admin::QueryResponse response;
+  std::vector<disk::DiskRecord> records;
+  WallTime folded_time;
+  for (const std::string& name : request.names()) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const disk::DiskDescription disk,
+        co_await disks.call_on_admin_loop(&disk::DiskAdmin::describe_disk, name));
+    VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                              co_await history::load_disk_head(history, disk.head_hash));
+    records.push_back(disk.listing.record);
+    folded_time = std::max(folded_time, head.last_timestamp);
+    response.add_cut_sequences(get_value(head.last_sequence));
+  }
+  if (records.size() == 1) co_return response;
+
+  Result<std::vector<disk::CutPoint>> cut =
+      co_await disks.call_on_admin_loop(&disk::DiskAdmin::select_cut, records, folded_time);
+  if (cut.ok() ? !is_exact(*cut) : !is_transient_error(cut.status()))
+    cut = co_await disks.call_on_admin_loop(&disk::DiskAdmin::select_cut, records, std::nullopt);
+  VARVE_CO_RETURN_IF_ERROR(cut.status());
+  response.clear_cut_sequences();
+  for (const disk::CutPoint& point : *cut) response.add_cut_sequences(get_value(point.sequence));
+  co_return response;
+}
+
+}  // namespace varve::control

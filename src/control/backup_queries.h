@@ -1,0 +1,21 @@
+#pragma once
+
+#include "control/admin.pb.h"
+#include "control/disk_admin_proxy.h"
+#include "history/history_context.h"
+
+// The admin API's queries by which a backup finds and selects new states. Thread: the control loop.
+namespace varve::control {
+
+// Reads one table per stream, and nothing per disk.
+Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
+                                                   store::ObjectStore& store);
+
+// Selects the folded state of one disk, or a cut that includes the folded states of several. It
+// holds their writes only if no cut at a past time is exact.
+Task<Result<admin::QueryResponse>> select_folded_cut(meta::NodeContext context,
+                                                     DiskAdminProxy disks,
+                                                     history::HistoryContext& history,
+                                                     admin::SelectCut request);
+
+}  // namespace varve::control
