@@ -1,0 +1,349 @@
+#include "backup/backup_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include "base/parse.h"
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+#include "runtime/runtime.h"
+
+namespace varve::backup {
+namespace {
+
+// The messages have no map fields, so their encoding is deterministic.
+template <typename Message>
+bool are_equal(const Message& left, const Message& right) {
+  return left.SerializeAsString() == right.SerializeAsString();
+}
+
+bool has_same_state(const format::Point& point, const std::optional<format::Point>& base) {
+  return base && are_equal(point.disk(), base->disk()) && point.sequence() == base->sequence() &&
+         point.entry_time_ns() == base->entry_time_ns() &&
+         point.compacted_index_number() == base->compacted_index_number();
+}
+
+std::shared_ptr<const PackSet> list_sparse_packs(const format::Index& index) {
+  auto packs = std::make_shared<PackSet>();
+  for (const format::Pack& pack : index.sparse_packs()) packs->insert(PackId::decode(pack));
+  return packs;
+}
+
+// Returns each group's members, and each other disk by itself.
+std::vector<std::vector<SourceDisk>> partition_disks(const SourceCatalog& catalog) {
+  std::vector<std::vector<SourceDisk>> units;
+  std::map<std::string, std::vector<SourceDisk>> groups;
+  for (const SourceDisk& disk : catalog.disks) {
+    if (disk.disk.group_name().empty() || !is_rule_enforced("backup.group_is_one_cut")) {
+      units.push_back({disk});
+    } else {
+      groups[disk.disk.group_name()].push_back(disk);
+    }
+  }
+  for (auto& [name, members] : groups) units.push_back(std::move(members));
+  return units;
+}
+
+}  // namespace
+
+Status BackupWriter::check_may_write() const {
+  if (state_.header.is_final() && is_rule_enforced("backup.final_manifest_stops_writer")) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a standby was promoted from this backup at {}, which has ended it",
+                      format_time(make_time(state_.header.time_ns())));
+  }
+  // All saved disks would count as deleted, and would expire.
+  if (const std::string& cluster_id = state_.header.settings().cluster_id();
+      state_.header.number() != 0 && cluster_id != source_.get_cluster_id()) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "this is the backup of cluster {}, not of {}; configure another prefix, and "
+                      "run `varve backup init`",
+                      cluster_id, source_.get_cluster_id());
+  }
+  return {};
+}
+
+bool BackupWriter::has_ended() const { return !check_may_write().ok(); }
+
+WallTime BackupWriter::get_saved_time() const {
+  if (work_ == nullptr || catalog_time_ == WallTime()) return make_time(state_.header.time_ns());
+  WallTime time = catalog_time_;
+  for (const auto& [disk_id, progress] : work_->progress)
+    time = std::min(time, progress.saved_time);
+  return time;
+}
+
+Task<Status> BackupWriter::load_state() {
+  catalog_time_ = {};
+  VARVE_CO_RETURN_IF_ERROR(co_await repository_.update_state(state_));
+  VARVE_CO_RETURN_IF_ERROR(check_may_write());
+  work_ = std::make_unique<Work>(*this);
+  work_->sparse_packs = list_sparse_packs(state_.index);
+  co_return Status();
+}
+
+Task<Status> BackupWriter::run_round(bool waits_for_all) {
+  Runtime& runtime = Runtime::get_current();
+  if (work_ == nullptr) VARVE_CO_RETURN_IF_ERROR(co_await load_state());
+  if (work_->pending_manifest) VARVE_CO_RETURN_IF_ERROR(co_await commit_pending_manifest());
+  const MonotonicTime deadline =
+      runtime.get_monotonic_time() + Duration(state_.header.settings().interval_ns()) / 2;
+  const WallTime catalog_time = runtime.get_wall_time();
+  VARVE_CO_ASSIGN_OR_RETURN(const SourceCatalog catalog, co_await source_.read_catalog());
+  begin_uploads(catalog, catalog_time);
+  begin_index();
+  while (!work_->tasks.empty() && (waits_for_all || runtime.get_monotonic_time() < deadline)) {
+    // While the bucket fails, uploads wait for their packs without an end.
+    VARVE_CO_RETURN_IF_ERROR(waits_for_all ? work_->packs.get_upload_status() : Status());
+    co_await has_task_ended_.wait_until(waits_for_all ? runtime.get_monotonic_time() + 1s
+                                                      : deadline);
+  }
+  Status status = remove_ended_uploads();
+  VARVE_CO_RETURN_IF_ERROR(co_await commit_changes(catalog));
+  if (waits_for_all) co_await work_->tasks.wait_until_empty();
+  status.Update(work_->packs.get_upload_status());
+  status.Update(std::exchange(work_->maintenance_error, {}));
+  if (absl::IsDataLoss(status)) {
+    // If another writer has expired the objects, no commit may ever reveal that.
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t later_number,
+                              co_await repository_.list_manifests(state_.header.number()));
+    if (later_number != 0) {
+      work_.reset();
+      co_return absl::AbortedError("another process has continued the backup");
+    }
+  }
+  co_return status;
+}
+
+bool BackupWriter::needs_compaction(uint64_t disk_id) const {
+  const auto point = state_.points.find(disk_id);
+  return point != state_.points.end() &&
+         point->second.compacted_index_number() != state_.header.index_number() &&
+         std::ranges::binary_search(state_.index.sparse_disk_ids(), disk_id);
+}
+
+bool BackupWriter::has_changed(const SourceDisk& disk) const {
+  const auto point = state_.points.find(disk.disk.id());
+  return point == state_.points.end() || !are_equal(point->second.disk(), disk.disk) ||
+         disk.state_token.empty() ||
+         disk.state_token != work_->progress.at(disk.disk.id()).saved_token;
+}
+
+void BackupWriter::begin_uploads(const SourceCatalog& catalog, WallTime catalog_time) {
+  const WallTime former_time =
+      catalog_time_ == WallTime() ? make_time(state_.header.time_ns()) : catalog_time_;
+  auto former_progress = std::exchange(work_->progress, {});
+  for (const SourceDisk& disk : catalog.disks) {
+    const uint64_t id = disk.disk.id();
+    DiskProgress& progress = work_->progress[id] =
+        former_progress.try_emplace(id, DiskProgress{.saved_time = former_time}).first->second;
+    if (!has_changed(disk)) progress.saved_time = catalog_time;
+  }
+  catalog_time_ = catalog_time;
+
+  std::set<uint64_t> busy_ids;
+  for (const Upload& upload : work_->uploads) {
+    for (const SourceDisk& disk : upload.disks) busy_ids.insert(disk.disk.id());
+  }
+  const auto is_busy = [&](const SourceDisk& disk) { return busy_ids.contains(disk.disk.id()); };
+  const auto needs_point = [&](const SourceDisk& disk) {
+    return has_changed(disk) || needs_compaction(disk.disk.id());
+  };
+  for (std::vector<SourceDisk>& disks : partition_disks(catalog)) {
+    if (std::ranges::any_of(disks, is_busy) || std::ranges::none_of(disks, needs_point)) continue;
+    work_->uploads.push_back({.disks = std::move(disks), .catalog_time = catalog_time});
+    work_->tasks.spawn(run_upload(work_->uploads.back()));
+  }
+}
+
+Task<> BackupWriter::run_upload(Upload& upload) {
+  upload.status = co_await upload_cut(upload);
+  has_task_ended_.notify_all();
+}
+
+Task<Status> BackupWriter::upload_cut(Upload& upload) {
+  std::vector<format::Disk> disks;
+  std::vector<PointRequest> requests;
+  for (const SourceDisk& disk : upload.disks) {
+    disks.push_back(disk.disk);
+    PointRequest& request = requests.emplace_back();
+    *request.point.mutable_disk() = disk.disk;
+    request.point.set_generation(state_.get_next_number());
+    request.point.set_cut_time_ns(
+        std::max(get_time_ns(upload.catalog_time), state_.header.time_ns() + 1));
+    if (const auto base = state_.points.find(disk.disk.id()); base != state_.points.end()) {
+      request.base = base->second;
+      request.point.set_compacted_index_number(base->second.compacted_index_number());
+    }
+    if (needs_compaction(disk.disk.id())) {
+      request.sparse_packs = work_->sparse_packs;
+      request.point.set_compacted_index_number(state_.header.index_number());
+    }
+    upload.bases.push_back(request.base);
+  }
+  {
+    const Semaphore::Permit slot = co_await work_->cut_slots.acquire();
+    VARVE_CO_ASSIGN_OR_RETURN(const auto sequences, co_await source_.select_cut(disks));
+    for (size_t index = 0; index < disks.size(); ++index)
+      requests[index].point.set_sequence(sequences.at(index));
+  }
+  std::vector<format::Point> points(disks.size());
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(disks.size(), disks.size(), [&](size_t index) -> Task<Status> {
+        VARVE_CO_ASSIGN_OR_RETURN(points[index], co_await work_->uploader.upload_point(
+                                                     requests[index], upload.used_packs));
+        co_return Status();
+      }));
+  if (!std::ranges::equal(points, upload.bases, has_same_state)) upload.points = std::move(points);
+  co_return Status();
+}
+
+void BackupWriter::begin_index() {
+  const Duration age = Runtime::get_current().get_wall_time() - state_.index_time;
+  if (work_->packs_after_scan || age < Duration(state_.header.settings().index_interval_ns()))
+    return;
+  PackSet used_packs;
+  for (const Upload& upload : work_->uploads)
+    used_packs.insert(upload.used_packs.begin(), upload.used_packs.end());
+  work_->packs_after_scan.emplace();
+  work_->tasks.spawn(run_index_preparation(work_->packs.forget_packs(std::move(used_packs))));
+}
+
+Task<> BackupWriter::run_index_preparation(PackSet unfinished_packs) {
+  Result<IndexDraft> draft = co_await prepare_index(repository_, state_);
+  if (draft.ok()) {
+    if (!is_rule_enforced("backup.index_lists_unfinished_packs")) unfinished_packs.clear();
+    for (const PackId& pack : unfinished_packs)
+      *draft->index.add_unfinished_packs() = pack.encode();
+    if (!draft->damage.ok()) {
+      work_->maintenance_error = make_error(
+          StatusCode::kDataLoss, "{}; the affected disks are saved again", draft->damage);
+    }
+    work_->index_draft = *std::move(draft);
+  } else {
+    work_->maintenance_error =
+        make_error(draft.status().code(), "cannot write an index: {}", draft.status());
+    work_->packs_after_scan.reset();
+  }
+  has_task_ended_.notify_all();
+}
+
+Task<> BackupWriter::run_deletion(uint64_t first_number) {
+  work_->is_deleting = true;
+  if (const Status status = co_await delete_expired_objects(repository_, first_number);
+      !status.ok()) {
+    work_->maintenance_error =
+        make_error(status.code(), "cannot delete expired objects: {}", status);
+  }
+  work_->is_deleting = false;
+  has_task_ended_.notify_all();
+}
+
+void BackupWriter::record_progress(const Upload& upload) {
+  for (const SourceDisk& disk : upload.disks) {
+    if (const auto entry = work_->progress.find(disk.disk.id()); entry != work_->progress.end())
+      entry->second = {disk.state_token, upload.catalog_time};
+  }
+}
+
+Status BackupWriter::remove_ended_uploads() {
+  Status first_error;
+  work_->uploads.remove_if([&](const Upload& upload) {
+    if (!upload.status) return false;
+    for (size_t index = 0; index < upload.disks.size(); ++index) {
+      // The disk was deleted during the upload, so an index may have omitted the packs of its base.
+      const uint64_t disk_id = upload.disks[index].disk.id();
+      if (!work_->progress.contains(disk_id) ||
+          (upload.bases[index] && !state_.points.contains(disk_id))) {
+        return true;
+      }
+    }
+    if (upload.status->ok()) {
+      if (upload.points.empty()) record_progress(upload);
+      return upload.points.empty();
+    }
+    const format::Disk& disk = upload.disks.front().disk;
+    const bool is_group = !disk.group_name().empty();
+    const Status error =
+        make_error(upload.status->code(), "cannot save {} '{}': {}", is_group ? "group" : "disk",
+                   is_group ? disk.group_name() : disk.name(), *upload.status);
+    if (!first_error.ok()) spdlog::error("{}", error);
+    first_error.Update(error);
+    return true;
+  });
+  return first_error;
+}
+
+Task<Status> BackupWriter::commit_changes(const SourceCatalog& catalog) {
+  std::vector<Upload*> finished_uploads;
+  PackSet packs;
+  for (Upload& upload : work_->uploads) {
+    if (!upload.status) continue;
+    finished_uploads.push_back(&upload);
+    packs.insert(upload.used_packs.begin(), upload.used_packs.end());
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await work_->packs.flush_packs(packs));
+
+  format::Manifest manifest;
+  for (Upload* upload : finished_uploads) {
+    upload->is_in_manifest = true;
+    manifest.mutable_points()->Add(upload->points.begin(), upload->points.end());
+  }
+  for (const PackId& pack : packs) *manifest.add_packs() = work_->packs.get_entry(pack);
+  for (const auto& [disk_id, point] : state_.points) {
+    if (!work_->progress.contains(disk_id)) manifest.add_removed_disk_ids(disk_id);
+  }
+  if (!are_equal(catalog.project_list, state_.project_list))
+    *manifest.mutable_project_list() = catalog.project_list;
+  if (manifest.ByteSizeLong() == 0 && !work_->index_draft) co_return Status();
+
+  *manifest.mutable_header() = state_.make_next_header(Runtime::get_current().get_wall_time());
+  if (work_->index_draft) convert_to_index(manifest);
+  work_->pending_manifest = repository_.encode_manifest(std::move(manifest));
+  co_return co_await commit_pending_manifest();
+}
+
+void BackupWriter::convert_to_index(format::Manifest& manifest) const {
+  const IndexDraft& draft = *work_->index_draft;
+  BackupState next = state_;
+  next.packs = draft.packs;
+  next.packs.insert(work_->packs_after_scan->begin(), work_->packs_after_scan->end());
+  const Status status = next.apply_manifest({manifest, Hash()});
+  VARVE_CHECK(status.ok(), "{}", status);
+
+  manifest.Clear();
+  *manifest.mutable_header() = next.header;
+  manifest.mutable_header()->set_index_number(next.header.number());
+  manifest.mutable_header()->set_first_number(draft.first_number);
+  *manifest.mutable_index() = draft.index;
+  *manifest.mutable_project_list() = next.project_list;
+  for (const auto& [disk_id, point] : next.points) *manifest.add_points() = point;
+  for (const auto& [pack, entry] : next.packs) *manifest.add_packs() = entry;
+}
+
+Task<Status> BackupWriter::commit_pending_manifest() {
+  const Status status = co_await repository_.commit_manifest(*work_->pending_manifest);
+  if (absl::IsAborted(status)) {
+    // The other writer's index lists none of this writer's packs, and its points are the new bases.
+    work_.reset();
+    VARVE_CO_RETURN_IF_ERROR(co_await load_state());
+  }
+  VARVE_CO_RETURN_IF_ERROR(status);
+  const StoredManifest manifest = std::exchange(work_->pending_manifest, std::nullopt)->manifest;
+  VARVE_CO_RETURN_IF_ERROR(state_.apply_manifest(manifest));
+  work_->uploads.remove_if([&](const Upload& upload) {
+    if (upload.is_in_manifest) record_progress(upload);
+    return upload.is_in_manifest;
+  });
+  if (manifest.message.has_index()) {
+    work_->index_draft.reset();
+    work_->packs_after_scan.reset();
+    work_->sparse_packs = list_sparse_packs(state_.index);
+    if (!work_->is_deleting) work_->tasks.spawn(run_deletion(state_.header.first_number()));
+  } else if (work_->packs_after_scan) {
+    for (const format::PackEntry& entry : manifest.message.packs())
+      work_->packs_after_scan->emplace(PackId::decode(entry.pack()), entry);
+  }
+  co_return Status();
+}
+
+}  // namespace varve::backup

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "backup/repository.h"
+#include "backup/target.h"
+
+namespace varve::backup {
+
+// Makes disk equal to point. If base_generation is absent, the disk is all zeros. Otherwise it has
+// the earlier point of that generation, apart from blocks that points up to this one have changed.
+Task<Status> download_point(Repository& repository, format::Point point,
+                            std::optional<uint64_t> base_generation, DiskWriter& disk);
+
+}  // namespace varve::backup

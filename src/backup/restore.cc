@@ -1,0 +1,254 @@
+#include "backup/restore.h"
+
+#include <spdlog/spdlog.h>
+
+#include "backup/point_download.h"
+#include "base/parse.h"
+#include "base/project_name.h"
+#include "base/safety_rule.h"
+#include "runtime/combinators.h"
+#include "runtime/runtime.h"
+
+namespace varve::backup {
+namespace {
+
+constexpr size_t max_concurrent_disk_count = 4;
+
+using TargetDisks = std::map<std::string, TargetDisk>;
+using PointFunction = std::function<Task<Status>(const format::Point&)>;
+
+RestoreTag make_tag(uint64_t backup_id, const format::Point& point) {
+  return {backup_id, point.disk().id(), point.generation()};
+}
+
+std::string get_standby_prefix(uint64_t backup_id) {
+  return fmt::format("standby-{:016x}-", backup_id);
+}
+
+std::string get_standby_name(uint64_t backup_id, const format::Point& point) {
+  return fmt::format("{}{:016x}", get_standby_prefix(backup_id), point.disk().id());
+}
+
+// A disk that has left a group, and has no newer point yet, is not in the group's newest cut.
+std::map<std::string, std::vector<std::string>> list_groups(const BackupState& state) {
+  std::map<std::string, int64_t> cut_times;
+  for (const auto& [disk_id, point] : state.points) {
+    int64_t& time_ns = cut_times[point.disk().group_name()];
+    time_ns = std::max(time_ns, point.cut_time_ns());
+  }
+  std::map<std::string, std::vector<std::string>> groups;
+  for (const auto& [disk_id, point] : state.points) {
+    const std::string& name = point.disk().group_name();
+    if (!name.empty() && point.cut_time_ns() == cut_times[name])
+      groups[name].push_back(point.disk().name());
+  }
+  for (auto& [name, members] : groups) std::ranges::sort(members);
+  return groups;
+}
+
+// As in `group restore --as`: vm-17-sys becomes vm-18-sys, and wal becomes vm-18-wal.
+std::string rename_member(std::string_view name, std::string_view group_name,
+                          std::string_view new_group_name) {
+  std::string_view local_name = get_local_name(name);
+  const std::string prefix = fmt::format("{}-", get_local_name(group_name));
+  if (local_name.starts_with(prefix)) local_name.remove_prefix(prefix.size());
+  return fmt::format("{}-{}", new_group_name, local_name);
+}
+
+Status check_names(const TargetDisks& disks, const RestorePlan& plan) {
+  std::set<std::string> names;
+  for (const format::Point& point : plan.points) {
+    const std::string& name = point.disk().name();
+    VARVE_RETURN_IF_ERROR(validate_scoped_name(name));
+    if (!names.insert(name).second)
+      return make_error(StatusCode::kInvalidArgument, "two disks would be named '{}'", name);
+    const auto disk = disks.find(name);
+    if (disk == disks.end() || disk->second.tag == make_tag(plan.backup_id, point)) continue;
+    return make_error(StatusCode::kAlreadyExists,
+                      "a disk or image named '{}' already exists; delete it, or restore with --as",
+                      name);
+  }
+  return {};
+}
+
+Task<Status> apply_to_points(const std::vector<format::Point>& points, PointFunction apply) {
+  bool has_failed = false;
+  co_return co_await attempt_each_concurrently(
+      points.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
+        const Status status = co_await apply(points[index]);
+        if (status.ok()) co_return status;
+        const Status error = make_error(status.code(), "cannot restore '{}': {}",
+                                        points[index].disk().name(), status);
+        // Only the first error is returned.
+        if (std::exchange(has_failed, true)) spdlog::error("{}", error);
+        co_return error;
+      });
+}
+
+Task<Status> fill_disk(Repository& repository, Target& target, std::string name,
+                       const format::Point& point, std::optional<uint64_t> base_generation) {
+  VARVE_CO_ASSIGN_OR_RETURN(const std::unique_ptr<DiskWriter> disk,
+                            co_await target.open_disk(name));
+  const Status status = co_await download_point(repository, point, base_generation, *disk);
+  co_await disk->close_disk();
+  co_return status;
+}
+
+Task<Status> restore_disk(Repository& repository, Target& target, uint64_t backup_id,
+                          const format::Point& point) {
+  const std::string name =
+      make_scoped_name(get_project_name(point.disk().name()),
+                       fmt::format("restore-{:016x}", Runtime::get_current().get_random()));
+  VARVE_CO_RETURN_IF_ERROR(co_await target.create_staging_disk(name, point.size_bytes(), {}, true));
+  Status status = co_await fill_disk(repository, target, name, point, std::nullopt);
+  if (status.ok() || !is_rule_enforced("backup.only_complete_disk_is_published"))
+    status.Update(co_await target.publish_disk(name, point.disk(), make_tag(backup_id, point)));
+  (co_await target.delete_disk(name)).IgnoreError();
+  co_return status;
+}
+
+Task<Status> update_standby_disk(Repository& repository, Target& target, uint64_t backup_id,
+                                 const format::Point& point, const TargetDisks& disks) {
+  const std::string name = get_standby_name(backup_id, point);
+  const RestoreTag tag = make_tag(backup_id, point);
+  std::optional<uint64_t> base_generation;
+  if (const auto found = disks.find(name); found != disks.end()) {
+    const TargetDisk& disk = found->second;
+    if (disk.tag == tag) co_return Status();
+    if (disk.tag && disk.tag->generation < tag.generation &&
+        disk.size_bytes <= point.size_bytes()) {
+      base_generation = disk.tag->generation;
+      if (disk.size_bytes < point.size_bytes())
+        VARVE_CO_RETURN_IF_ERROR(co_await target.grow_disk(name, point.size_bytes()));
+    } else {
+      VARVE_CO_RETURN_IF_ERROR(co_await target.delete_disk(name));
+    }
+  }
+  if (!base_generation) {
+    const RestoreTag empty_tag{backup_id, tag.disk_id};
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await target.create_staging_disk(name, point.size_bytes(), empty_tag, false));
+  }
+  const Status status = co_await fill_disk(repository, target, name, point, base_generation);
+  if (is_rule_enforced("backup.tag_follows_complete_point")) VARVE_CO_RETURN_IF_ERROR(status);
+  VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(name, tag));
+  co_return status;
+}
+
+Task<Status> delete_standby_disks(Target& target, uint64_t backup_id,
+                                  const std::vector<format::Point>& kept_points) {
+  VARVE_CO_ASSIGN_OR_RETURN(TargetDisks disks, co_await target.list_disks());
+  for (const format::Point& point : kept_points) disks.erase(get_standby_name(backup_id, point));
+  for (const auto& [name, disk] : disks) {
+    if (name.starts_with(get_standby_prefix(backup_id)))
+      VARVE_CO_RETURN_IF_ERROR(co_await target.delete_disk(name));
+  }
+  co_return Status();
+}
+
+// Calls create_disk for each point of plan that is not restored yet.
+Task<Status> create_catalog(Target& target, RestorePlan plan, const TargetDisks& disks,
+                            PointFunction create_disk) {
+  VARVE_CO_RETURN_IF_ERROR(check_names(disks, plan));
+  std::set<std::string> project_names;
+  for (const format::Project& project : plan.projects) project_names.insert(project.name());
+  for (const format::Point& point : plan.points)
+    project_names.emplace(get_project_name(point.disk().name()));
+  for (const std::string& name : project_names)
+    VARVE_CO_RETURN_IF_ERROR(co_await target.create_project(name));
+  std::erase_if(plan.points,
+                [&](const format::Point& point) { return disks.contains(point.disk().name()); });
+  VARVE_CO_RETURN_IF_ERROR(co_await apply_to_points(plan.points, std::move(create_disk)));
+  for (const auto& [name, members] : plan.groups)
+    VARVE_CO_RETURN_IF_ERROR(co_await target.create_group(name, members));
+  co_return Status();
+}
+
+// A project may exceed its quota, and staging disks count against it, so the quotas come last.
+Task<Status> set_quotas(Target& target, const RestorePlan& plan) {
+  for (const format::Project& project : plan.projects)
+    VARVE_CO_RETURN_IF_ERROR(co_await target.set_quota(project));
+  co_return Status();
+}
+
+}  // namespace
+
+RestorePlan plan_restore(const BackupState& state) {
+  const auto& projects = state.project_list.projects();
+  RestorePlan plan{.backup_id = state.header.settings().backup_id(),
+                   .groups = list_groups(state),
+                   .projects = {projects.begin(), projects.end()}};
+  for (const auto& [disk_id, point] : state.points) plan.points.push_back(point);
+  std::ranges::sort(plan.points, {},
+                    [](const format::Point& point) { return point.disk().name(); });
+  return plan;
+}
+
+Result<RestorePlan> plan_disk_restore(const BackupState& state, std::string name,
+                                      std::string new_name) {
+  for (const auto& [disk_id, point] : state.points) {
+    if (point.disk().name() != name) continue;
+    RestorePlan plan{.backup_id = state.header.settings().backup_id(), .points = {point}};
+    if (!new_name.empty()) plan.points.front().mutable_disk()->set_name(std::move(new_name));
+    return plan;
+  }
+  return make_error(StatusCode::kNotFound,
+                    "the backup has no disk or image '{}' at {}; for a deleted one, pass --time",
+                    name, format_time(make_time(state.header.time_ns())));
+}
+
+Result<RestorePlan> plan_group_restore(const BackupState& state, std::string name,
+                                       std::string new_name) {
+  const auto groups = list_groups(state);
+  if (!groups.contains(name)) {
+    return make_error(StatusCode::kNotFound, "the backup has no group '{}' at {}", name,
+                      format_time(make_time(state.header.time_ns())));
+  }
+  RestorePlan plan{.backup_id = state.header.settings().backup_id()};
+  for (const std::string& member : groups.at(name)) {
+    const std::string disk_name = new_name.empty() ? member : rename_member(member, name, new_name);
+    VARVE_ASSIGN_OR_RETURN(const RestorePlan part, plan_disk_restore(state, member, disk_name));
+    plan.points.push_back(part.points.front());
+    plan.groups[new_name.empty() ? name : new_name].push_back(disk_name);
+  }
+  return plan;
+}
+
+Task<Status> check_names_are_free(Target& target, const RestorePlan& plan) {
+  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
+  co_return check_names(disks, plan);
+}
+
+Task<Status> run_restore(Repository& repository, Target& target, RestorePlan plan) {
+  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await create_catalog(target, plan, disks, [&](const format::Point& point) {
+        return restore_disk(repository, target, plan.backup_id, point);
+      }));
+  co_return co_await set_quotas(target, plan);
+}
+
+Task<Status> update_standby(Repository& repository, Target& target, const BackupState& state) {
+  const RestorePlan plan = plan_restore(state);
+  VARVE_CO_RETURN_IF_ERROR(co_await delete_standby_disks(target, plan.backup_id, plan.points));
+  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
+  co_return co_await apply_to_points(plan.points, [&](const format::Point& point) {
+    return update_standby_disk(repository, target, plan.backup_id, point, disks);
+  });
+}
+
+Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state) {
+  const RestorePlan plan = plan_restore(state);
+  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await create_catalog(target, plan, disks, [&](const format::Point& point) -> Task<Status> {
+        VARVE_CO_RETURN_IF_ERROR(
+            co_await update_standby_disk(repository, target, plan.backup_id, point, disks));
+        co_return co_await target.publish_disk(get_standby_name(plan.backup_id, point),
+                                               point.disk(), make_tag(plan.backup_id, point));
+      }));
+  VARVE_CO_RETURN_IF_ERROR(co_await delete_standby_disks(target, plan.backup_id, {}));
+  co_return co_await set_quotas(target, plan);
+}
+
+}  // namespace varve::backup

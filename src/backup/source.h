@@ -1,0 +1,56 @@
+#pragma once
+
+#include <memory>
+
+#include "backup/bucket.h"
+#include "backup/format.pb.h"
+
+// What a backup needs from the cluster that it saves. Thread: one event loop.
+namespace varve::backup {
+
+struct SourceDisk {
+  format::Disk disk;
+  // Equal tokens imply equal states. An empty one implies nothing.
+  std::string state_token;
+};
+
+struct SourceCatalog {
+  std::vector<SourceDisk> disks;
+  format::ProjectList project_list;
+};
+
+struct BlockRange {
+  uint64_t address = 0;
+  uint64_t block_count = 0;
+  bool is_zero = false;  // Known without a read.
+};
+
+// One past state of a disk, which does not expire while it is open.
+class SourceState {
+ public:
+  virtual ~SourceState() = default;
+
+  virtual uint64_t get_size() const = 0;
+  // Returns the next ascending, disjoint ranges, and nothing only at the end. They cover the blocks
+  // that differ from the base, with zeros past the end of either state; or without a base, all.
+  virtual Task<Result<std::vector<BlockRange>>> read_changes() = 0;
+  // Calls may be concurrent.
+  virtual Task<Result<Buffer>> read_bytes(ByteRange range) = 0;
+};
+
+class Source {
+ public:
+  virtual ~Source() = default;
+
+  virtual std::string get_cluster_id() const = 0;
+  virtual Task<Result<SourceCatalog>> read_catalog() = 0;
+  // Returns one sequence per disk. They are consistent with each other, and at least as new as the
+  // states of every earlier catalog.
+  virtual Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> disks) = 0;
+  // Returns kOutOfRange if the disk's history lacks sequence.
+  virtual Task<Result<WallTime>> read_entry_time(format::Disk disk, uint64_t sequence) = 0;
+  virtual Task<Result<std::unique_ptr<SourceState>>> open_state(
+      format::Disk disk, uint64_t sequence, std::optional<uint64_t> base_sequence) = 0;
+};
+
+}  // namespace varve::backup

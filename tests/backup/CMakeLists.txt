@@ -1,0 +1,1 @@
+varve_add_tests(backup varve_backup varve_test_support)

@@ -1,0 +1,202 @@
+#pragma once
+
+#include <map>
+
+#include "backup/source.h"
+#include "backup/target.h"
+#include "runtime/runtime.h"
+
+// Models of the two clusters, which keep each state of a disk as a string.
+namespace varve::backup {
+
+class MemorySource : public Source {
+ public:
+  struct State {
+    std::string contents;
+    WallTime time;
+  };
+  struct Disk {
+    format::Disk description;
+    std::vector<State> states;  // By sequence.
+    uint64_t oldest_sequence = 0;
+    bool is_deleted = false;
+    // Reads at or past this offset wait.
+    uint64_t stalled_offset = UINT64_MAX;
+    bool fails_reads = false;
+  };
+
+  Disk& add_disk(const std::string& name, uint64_t size_bytes, const std::string& group_name = "") {
+    const uint64_t id = disks.size() + 1;
+    Disk& disk = disks[id];
+    disk.description.set_id(id);
+    disk.description.set_name(name);
+    disk.description.set_group_name(group_name);
+    add_state(disk, std::string(size_bytes, '\0'));
+    return disk;
+  }
+  void add_state(Disk& disk, std::string contents) {
+    disk.states.push_back({std::move(contents), WallTime(Duration(++entry_count_))});
+  }
+  void write_bytes(Disk& disk, uint64_t offset, std::string_view bytes) {
+    std::string contents = disk.states.back().contents;
+    add_state(disk, contents.replace(offset, bytes.size(), bytes));
+  }
+
+  std::string get_cluster_id() const override { return cluster_id; }
+
+  Task<Result<SourceCatalog>> read_catalog() override {
+    SourceCatalog catalog{.project_list = project_list};
+    for (const auto& [id, disk] : disks) {
+      if (disk.is_deleted) continue;
+      catalog.disks.push_back(
+          {disk.description, std::to_string(disk.states.back().time.time_since_epoch().count())});
+    }
+    co_return catalog;
+  }
+
+  Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> members) override {
+    ++cut_count;
+    std::vector<uint64_t> sequences;
+    sequences.reserve(members.size());
+    for (const format::Disk& disk : members)
+      sequences.push_back(disks.at(disk.id()).states.size() - 1);
+    co_return sequences;
+  }
+
+  Task<Result<WallTime>> read_entry_time(format::Disk description, uint64_t sequence) override {
+    const Disk& disk = disks.at(description.id());
+    if (sequence < disk.oldest_sequence || sequence >= disk.states.size())
+      co_return absl::OutOfRangeError("outside the history");
+    co_return disk.states[sequence].time;
+  }
+
+  Task<Result<std::unique_ptr<SourceState>>> open_state(
+      format::Disk description, uint64_t sequence, std::optional<uint64_t> base_sequence) override {
+    const Disk& disk = disks.at(description.id());
+    if (base_sequence && *base_sequence < disk.oldest_sequence)
+      co_return absl::OutOfRangeError("the base is outside the history");
+    auto state = std::make_unique<OpenState>(disk, disk.states[sequence].contents);
+    const std::string base = base_sequence ? disk.states[*base_sequence].contents : "";
+    const uint64_t size = std::max(base.size(), state->get_size());
+    for (uint64_t address = 0; address * block_size < size; ++address) {
+      const bool is_equal = get_block(base, address) == get_block(state->contents, address);
+      if (!is_equal || !base_sequence) state->changes.push_back({address, 1, is_equal});
+    }
+    co_return std::move(state);
+  }
+
+  std::string cluster_id = "source";
+  std::map<uint64_t, Disk> disks;
+  format::ProjectList project_list;
+  uint64_t cut_count = 0;
+
+ private:
+  struct OpenState : SourceState {
+    OpenState(const Disk& source, std::string bytes) : disk(source), contents(std::move(bytes)) {}
+
+    uint64_t get_size() const override { return contents.size(); }
+    Task<Result<std::vector<BlockRange>>> read_changes() override {
+      co_return std::exchange(changes, {});
+    }
+    Task<Result<Buffer>> read_bytes(ByteRange range) override {
+      while (range.offset >= disk.stalled_offset) co_await sleep_for(10s);
+      if (disk.fails_reads) co_return absl::DataLossError("injected read failure");
+      co_return Buffer::copy_from(to_bytes(contents).subspan(range.offset, range.length));
+    }
+
+    const Disk& disk;
+    std::string contents;
+    std::vector<BlockRange> changes;
+  };
+
+  static std::string get_block(const std::string& contents, uint64_t address) {
+    std::string block =
+        contents.substr(std::min(contents.size(), address * block_size), block_size);
+    block.resize(block_size);
+    return block;
+  }
+
+  int64_t entry_count_ = 0;
+};
+
+class MemoryTarget : public Target {
+ public:
+  struct Disk {
+    std::string contents;
+    RestoreTag tag;
+    bool is_temporary = false;
+    format::Disk description = {};
+  };
+
+  Task<Result<std::map<std::string, TargetDisk>>> list_disks() override {
+    std::map<std::string, TargetDisk> listing;
+    for (const auto& [name, disk] : disks) {
+      if (!disk.is_temporary) listing[name] = {disk.contents.size(), disk.tag};
+    }
+    co_return listing;
+  }
+  Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
+                                   bool is_temporary) override {
+    co_return add_disk(name, {std::string(size_bytes, '\0'), tag, is_temporary});
+  }
+  Task<Status> grow_disk(std::string name, uint64_t size_bytes) override {
+    disks.at(name).contents.resize(size_bytes);
+    co_return Status();
+  }
+  Task<Status> set_tag(std::string name, RestoreTag tag) override {
+    disks.at(name).tag = tag;
+    co_return Status();
+  }
+  Task<Status> delete_disk(std::string name) override {
+    disks.erase(name);
+    co_return Status();
+  }
+  Task<Result<std::unique_ptr<DiskWriter>>> open_disk(std::string name) override {
+    co_return std::make_unique<Writer>(*this, disks.at(name).contents);
+  }
+  Task<Status> publish_disk(std::string staging_name, format::Disk disk, RestoreTag tag) override {
+    co_return add_disk(disk.name(), {disks.at(staging_name).contents, tag, false, disk});
+  }
+  Task<Status> create_project(std::string name) override {
+    projects.try_emplace(name);
+    co_return Status();
+  }
+  Task<Status> create_group(std::string name, std::vector<std::string> disk_names) override {
+    groups[name] = std::move(disk_names);
+    co_return Status();
+  }
+  Task<Status> set_quota(format::Project project) override {
+    projects.at(project.name()) = project;
+    co_return Status();
+  }
+
+  std::map<std::string, Disk> disks;
+  std::map<std::string, std::vector<std::string>> groups;
+  std::map<std::string, format::Project> projects;
+  uint64_t written_bytes = 0;
+
+ private:
+  struct Writer : DiskWriter {
+    Writer(MemoryTarget& owner, std::string& bytes) : target(owner), contents(bytes) {}
+
+    Task<Status> write_bytes(uint64_t offset, Buffer bytes) override {
+      if (offset + bytes.size() > contents.size()) co_return absl::OutOfRangeError("past the end");
+      contents.replace(offset, bytes.size(), to_string_view(bytes));
+      target.written_bytes += bytes.size();
+      co_return Status();
+    }
+    Task<Status> write_zeros(ByteRange range) override {
+      return write_bytes(range.offset, Buffer::allocate_zeroed(range.length));
+    }
+    Task<> close_disk() override { co_return; }
+
+    MemoryTarget& target;
+    std::string& contents;
+  };
+
+  Status add_disk(const std::string& name, Disk disk) {
+    return disks.emplace(name, std::move(disk)).second ? Status() : absl::AlreadyExistsError(name);
+  }
+};
+
+}  // namespace varve::backup
