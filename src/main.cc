@@ -37,6 +37,7 @@ int main(int argument_count, char** arguments) {
   varve::cli::add_project_commands(command_line);
   varve::cli::add_token_commands(command_line);
   varve::cli::add_client_commands(command_line);
+  varve::cli::add_backup_commands(command_line);
   varve::cli::add_bench_commands(command_line);
   return command_line.run(argument_count, arguments);
 }

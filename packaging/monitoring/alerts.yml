@@ -87,3 +87,22 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: The certificate of etcd member {{ $labels.member }} expires within 90 days.
+      - alert: VarveBackupBehind
+        expr: time() - varve_backup_saved_timestamp_seconds > 120
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The backup or standby at {{ $labels.instance }} lacks writes that are over 2 minutes old.
+      - alert: VarveBackupStopped
+        expr: >-
+          max by (instance) (present_over_time(varve_backup_saved_timestamp_seconds[1d]))
+          unless on (instance) varve_backup_saved_timestamp_seconds
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: The backup or standby at {{ $labels.instance }} no longer reports.
+      - alert: VarveBackupErrors
+        expr: varve_backup_failed_rounds_total > varve_backup_failed_rounds_total offset 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: A round of the backup or standby at {{ $labels.instance }} has failed; see its log.

@@ -62,3 +62,19 @@ tests:
           - exp_labels: {severity: ticket, member: x}
             exp_annotations:
               summary: The certificate of etcd member x expires within 90 days.
+
+  - name: a backup fails from minute 70, and its process ends at minute 80
+    interval: 1m
+    input_series:
+      - {series: 'varve_backup_saved_timestamp_seconds{instance="a"}', values: 0+60x70 4200x9}
+      - {series: 'varve_backup_failed_rounds_total{instance="a"}', values: 0x70 1+2x9}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"VarveBackup.*"}', eval_time: 69m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertname=~"VarveBackup.*",alertstate="firing"})
+        eval_time: 78m
+        exp_samples:
+          - {labels: '{alertname="VarveBackupBehind"}', value: 1}
+          - {labels: '{alertname="VarveBackupErrors"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertname=~"VarveBackup.*",alertstate="firing"})
+        eval_time: 95m
+        exp_samples: [{labels: '{alertname="VarveBackupStopped"}', value: 1}]

@@ -147,6 +147,7 @@ void add_group_history_commands(CommandLine& command_line, CLI::App& group);
 void add_project_commands(CommandLine& command_line);
 void add_token_commands(CommandLine& command_line);
 void add_client_commands(CommandLine& command_line);
+void add_backup_commands(CommandLine& command_line);
 void add_bench_commands(CommandLine& command_line);
 
 }  // namespace varve::cli

@@ -37,7 +37,7 @@ class TestPackage:
     def test_units_are_valid(self, package, tmp_path):
         _, root = package
         units = sorted((root / "usr/lib/systemd/system").iterdir())
-        assert len(units) == 3
+        assert len(units) == 4
         for unit in units:
             copy = tmp_path / unit.name
             copy.write_text(unit.read_text().replace("=varve ", f"={root}/usr/bin/varve "))

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "backup/cluster/cluster_access.h"
+#include "backup/source.h"
+
+namespace varve::backup {
+
+// Finds changes with the admin API, and reads them from past states over NBD.
+class ClusterSource : public Source {
+ public:
+  explicit ClusterSource(ClusterAccess cluster) : cluster_(std::move(cluster)) {}
+
+  std::string get_cluster_id() const override { return cluster_.cluster_id; }
+  Task<Result<SourceCatalog>> read_catalog() override;
+  Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> disks) override;
+  Task<Result<WallTime>> read_entry_time(format::Disk disk, uint64_t sequence) override;
+  Task<Result<std::unique_ptr<SourceState>>> open_state(
+      format::Disk disk, uint64_t sequence, std::optional<uint64_t> base_sequence) override;
+
+ private:
+  ClusterAccess cluster_;
+};
+
+}  // namespace varve::backup

@@ -1,0 +1,187 @@
+#include "backup/cluster/cluster_target.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "base/project_name.h"
+
+namespace varve::backup {
+namespace {
+
+constexpr const char* tag_label_key = "restored-from";
+// Nothing reads the history of a staging disk.
+constexpr Duration staging_retention = 1min;
+constexpr uint64_t max_zeroed_length = gibibyte;
+
+disk::LabelList make_labels(const format::Disk& disk, RestoreTag tag) {
+  std::map<std::string, std::string> values;
+  for (const format::Label& label : disk.labels()) values[label.key()] = label.value();
+  values[tag_label_key] = fmt::format("{:x}-{:x}-{:x}", tag.backup_id, tag.disk_id, tag.generation);
+  disk::LabelList list;
+  for (const auto& [key, value] : values) {
+    disk::Label& label = *list.add_labels();
+    label.set_key(key);
+    label.set_value(value);
+  }
+  return list;
+}
+
+std::optional<RestoreTag> find_tag(const disk::LabelList& list) {
+  const auto label = std::ranges::find(list.labels(), tag_label_key, &disk::Label::key);
+  if (label == list.labels().end()) return std::nullopt;
+  const std::vector<std::string> parts = absl::StrSplit(label->value(), '-');
+  RestoreTag tag;
+  const bool is_valid = parts.size() == 3 && absl::SimpleHexAtoi(parts[0], &tag.backup_id) &&
+                        absl::SimpleHexAtoi(parts[1], &tag.disk_id) &&
+                        absl::SimpleHexAtoi(parts[2], &tag.generation);
+  return is_valid ? std::optional(tag) : std::nullopt;
+}
+
+class ExportWriter : public DiskWriter {
+ public:
+  ExportWriter(ClusterAccess cluster, const std::string& name)
+      : connection_(std::move(cluster), name, name) {}
+
+  Task<Status> write_bytes(uint64_t offset, Buffer bytes) override {
+    co_return (co_await connection_.send_request({.command = nbd::NbdCommand::write,
+                                                  .offset = offset,
+                                                  .length = static_cast<uint32_t>(bytes.size()),
+                                                  .payload = bytes}))
+        .status();
+  }
+
+  Task<Status> write_zeros(ByteRange range) override {
+    for (uint64_t done = 0; done < range.length; done += max_zeroed_length) {
+      const auto length = static_cast<uint32_t>(std::min(max_zeroed_length, range.length - done));
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await connection_.send_request({.command = nbd::NbdCommand::write_zeroes,
+                                             .offset = range.offset + done,
+                                             .length = length}));
+    }
+    co_return Status();
+  }
+
+  Task<> close_disk() override { return connection_.close_export(); }
+
+ private:
+  ExportConnection connection_;
+};
+
+}  // namespace
+
+Task<Status> ClusterTarget::apply_change(admin::Change change) {
+  co_return (co_await cluster_.admin.apply_change(std::move(change))).status();
+}
+
+Task<Result<std::map<std::string, TargetDisk>>> ClusterTarget::list_disks() {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto heads, co_await list_heads(cluster_));
+  std::map<std::string, TargetDisk> disks;
+  for (const admin::DiskHead& head : heads)
+    disks[head.disk().name()] = {head.disk().size_bytes(), find_tag(head.disk().label_list())};
+  co_return disks;
+}
+
+Task<Status> ClusterTarget::create_staging_disk(std::string name, uint64_t size_bytes,
+                                                RestoreTag tag, bool is_temporary) {
+  admin::Change change;
+  admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
+  disk.set_name(std::move(name));
+  disk.set_size_bytes(size_bytes);
+  disk.set_is_temporary(is_temporary);
+  disk.set_retention_ns(staging_retention.count());
+  *disk.mutable_label_list() = make_labels({}, tag);
+  return apply_change(std::move(change));
+}
+
+Task<Status> ClusterTarget::grow_disk(std::string name, uint64_t size_bytes) {
+  admin::Change change;
+  change.mutable_resize()->set_name(std::move(name));
+  change.mutable_resize()->set_size_bytes(size_bytes);
+  return apply_change(std::move(change));
+}
+
+Task<Status> ClusterTarget::set_tag(std::string name, RestoreTag tag) {
+  admin::Change change;
+  change.mutable_change_settings()->set_name(std::move(name));
+  *change.mutable_change_settings()->mutable_label_list() = make_labels({}, tag);
+  return apply_change(std::move(change));
+}
+
+Task<Status> ClusterTarget::delete_disk(std::string name) {
+  admin::Change change;
+  change.mutable_delete_disks()->add_names(std::move(name));
+  change.mutable_delete_disks()->set_is_forced(true);
+  return apply_change(std::move(change));
+}
+
+Task<Result<std::unique_ptr<DiskWriter>>> ClusterTarget::open_disk(std::string name) {
+  co_return std::make_unique<ExportWriter>(cluster_, name);
+}
+
+Task<Status> ClusterTarget::publish_disk(std::string staging_name, format::Disk disk,
+                                         RestoreTag tag) {
+  admin::Change creation;
+  admin::NewDisk& clone = *creation.mutable_create_disks()->add_disks();
+  clone.set_name(disk.name());
+  clone.mutable_version()->set_name(std::move(staging_name));
+  if (disk.retention_ns() != 0) clone.set_retention_ns(disk.retention_ns());
+  clone.set_is_shared(disk.is_shared());
+  clone.set_is_image(disk.is_image());
+  clone.set_max_iops(disk.max_iops());
+  clone.set_max_bytes_per_second(disk.max_bytes_per_second());
+  *clone.mutable_label_list() = make_labels(disk, tag);
+  VARVE_CO_RETURN_IF_ERROR(co_await apply_change(std::move(creation)));
+  if (!disk.is_published()) co_return Status();
+  admin::Change publication;
+  publication.mutable_change_image()->set_name(disk.name());
+  publication.mutable_change_image()->set_is_published(true);
+  co_return co_await apply_change(std::move(publication));
+}
+
+Task<Status> ClusterTarget::create_project(std::string name) {
+  if (name == default_project_name) co_return Status();
+  admin::Change change;
+  change.mutable_change_project()->set_name(std::move(name));
+  change.mutable_change_project()->set_is_creation(true);
+  const Status status = co_await apply_change(std::move(change));
+  co_return absl::IsAlreadyExists(status) ? Status() : status;
+}
+
+Task<Status> ClusterTarget::create_group(std::string name, std::vector<std::string> disk_names) {
+  admin::Change change;
+  admin::ChangeGroup& group = *change.mutable_change_group();
+  group.set_action(admin::ChangeGroup::CREATE);
+  group.set_name(name);
+  group.mutable_disk_names()->Add(disk_names.begin(), disk_names.end());
+  const Status status = co_await apply_change(std::move(change));
+  if (!absl::IsAlreadyExists(status)) co_return status;
+  admin::Query query;
+  query.set_list_groups(std::move(name));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await cluster_.admin.run_query(query));
+  std::vector<std::string> member_names;
+  for (const admin::GroupMember& member : response.groups(0).members()) {
+    if (member.state() == admin::GroupMember::LIVE) member_names.push_back(member.name());
+  }
+  co_return std::ranges::is_permutation(member_names, disk_names) ? Status() : status;
+}
+
+Task<Status> ClusterTarget::set_quota(format::Project project) {
+  format::Project unlimited;
+  unlimited.set_name(project.name());
+  if (project.SerializeAsString() == unlimited.SerializeAsString()) co_return Status();
+  admin::Query query;
+  query.set_describe_project(project.name());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await cluster_.admin.run_query(query));
+  if (response.projects(0).record().quota().ByteSizeLong() != 0) co_return Status();
+  admin::Change change;
+  admin::ChangeProject& quota = *change.mutable_change_project();
+  quota.set_name(project.name());
+  quota.set_max_disk_count(project.max_disk_count());
+  quota.set_max_provisioned_bytes(project.max_provisioned_bytes());
+  quota.set_max_retention_ns(project.max_retention_ns());
+  quota.set_max_iops(project.max_iops());
+  quota.set_max_bytes_per_second(project.max_bytes_per_second());
+  co_return co_await apply_change(std::move(change));
+}
+
+}  // namespace varve::backup

@@ -1,0 +1,229 @@
+"""`varve backup` with a real S3 server: the bucket and the key restore into an empty cluster."""
+
+import json
+import os
+import random
+import re
+
+import pytest
+
+from guest import Guest, GuestFiles
+from local_cluster import BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, LocalCluster, run_program
+from local_cluster import try_reserve_ports, wait_until
+from nbd_client import NbdClient, read_export
+from s3_server import S3Server
+
+DISK_SIZE = 8 * MEBIBYTE + 512
+
+
+@pytest.fixture
+def s3_port(monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    port, reservation = wait_until(try_reserve_ports, "a port range was free")
+    with reservation:
+        yield port
+
+
+@pytest.fixture
+def server(tmp_path, s3_port):
+    with S3Server(tmp_path / "s3", s3_port) as running_server:
+        yield running_server
+
+
+def change_disk(cluster, name, seed):
+    """Returns the contents afterwards."""
+    generator = random.Random(seed)
+    with NbdClient(cluster.nodes[1].address, name) as client:
+        for _ in range(40):
+            length = generator.choice([1, 512, 4096, 70000, MEBIBYTE])
+            data = generator.choice([generator.randbytes(length), bytes(length), b"x" * length])
+            client.write(generator.randrange(DISK_SIZE - length), data)
+        client.write(DISK_SIZE - 8, generator.randbytes(8))
+        return client.read_all()
+
+
+def wait_until_saved(cluster, config, *names):
+    expected = {(name, cluster.get_disk_info(name)["last_sequence"]) for name in names}
+    wait_until(lambda: expected <= {(point["name"], point["sequence"])
+                                    for point in cluster.run_json("backup", "list", config)},
+               f"{expected} were saved")
+
+
+def read_disk(cluster, name):
+    return read_export(cluster.nodes[1].address, name)
+
+
+def make_cluster():
+    return LocalCluster("--threads", 1)
+
+
+def test_every_point_restores_into_an_empty_cluster(server, tmp_path):
+    config = server.write_config(tmp_path / "backup.toml")
+    names = ["web", "acme/sys", "acme/wal"]
+    with make_cluster() as source:
+        source.start()
+        source.run("project", "create", "acme", "--max-disks", 2)
+        for name in names:
+            source.create_disk(name, DISK_SIZE, "--retention", "5h")
+        source.run("group", "create", "acme/vm", "acme/sys", "acme/wal")
+        source.run("backup", "init", config, "--interval", "1s", "--keep", "1h")
+        process = source.spawn("backup", "backup", "run", config)
+        history = []
+        for seed in range(3):
+            contents = {name: change_disk(source, name, f"{name}{seed}") for name in names}
+            if seed == 1:
+                server.kill()
+                process.kill()
+                process = source.spawn("backup", "backup", "run", config)
+                server.start()
+                wait_until(lambda: server.list_versions("site/"), "the server responded")
+                source.run("image", "create", "golden", "--from", "web")
+            wait_until_saved(source, config, *names)
+            history.append((source.run_json("backup", "list", config, "web")[-1]["saved_time"],
+                            contents["web"]))
+        assert process.poll() is None
+
+    # The bucket's credential can hide the objects, but not remove them.
+    for key, version_id in server.list_versions("site/manifests/") + server.list_versions(
+            "site/packs/"):
+        assert server.send_request("DELETE", f"/{key}?versionId={version_id}")[0] >= 400
+        assert server.send_request("PUT", f"/{key}", "Content-Length: 0")[0] == 200
+        assert server.send_request("DELETE", f"/{key}")[0] == 204
+
+    with make_cluster() as target:
+        target.start()
+        assert target.run_json("backup", "verify", config, "--full")["problems"] == []
+        assert "backup of cluster" in target.run("backup", "run", config, check=False).stderr
+        for _ in range(2):
+            assert target.run_json("backup", "restore", config)["disk_count"] == 4
+        assert {name: read_disk(target, name) for name in names} == contents
+        assert read_disk(target, "golden") == history[1][1]
+        assert [image["name"] for image in target.run_json("image", "list")] == ["golden"]
+        assert [disk["name"] for disk in target.run_json("disk", "list")] == ["web"]
+        assert "5h" in target.run("disk", "info", "web").stdout
+        assert re.search(r"max disks +2\n", target.run("project", "info", "acme").stdout)
+        assert re.search("sys.*wal", target.run("group", "list", "--project", "acme").stdout, re.S)
+        for index, (time, expected) in enumerate(history):
+            target.run("backup", "restore", config, "web", "--time", time, "--as", f"old-{index}")
+            assert read_disk(target, f"old-{index}") == expected
+        target.run("backup", "restore", config, "--group", "acme/vm", "--as", "copy")
+        assert read_disk(target, "copy-wal") == contents["acme/wal"]
+
+
+def test_standby_follows_and_its_promotion_ends_the_backup(server, tmp_path, start_cluster):
+    source, standby = start_cluster(thread_count=1), start_cluster(thread_count=1)
+    config = server.write_config(tmp_path / "backup.toml")
+    source.create_disk("web", DISK_SIZE)
+    source.run("backup", "init", config, "--interval", "1s", "--keep", "1h")
+    writer = source.spawn("backup", "backup", "run", config)
+    follower = standby.spawn("follower", "backup", "restore", config, "--follow")
+
+    def read_standby_disks():
+        return [read_disk(standby, disk["name"] + "@0s ago")
+                for disk in standby.run_json("disk", "list")]
+
+    for seed in range(2):
+        contents = change_disk(source, "web", seed)
+        wait_until(lambda: read_standby_disks() == [contents], "the standby had the writes")
+        source.run("disk", "resize", "web", "--size", len(contents) + MEBIBYTE)
+    contents = change_disk(source, "web", 2)
+    wait_until_saved(source, config, "web")
+    assert "backup's source" in source.run("backup", "promote", config, check=False).stderr
+    for _ in range(2):
+        standby.run("backup", "promote", config)
+    assert follower.wait(TIMEOUT) == 0
+    assert [disk["name"] for disk in standby.run_json("disk", "list")] == ["web"]
+    assert read_disk(standby, "web") == contents
+    change_disk(source, "web", 3)
+    assert writer.wait(TIMEOUT) == 1
+    assert "a standby was promoted" in (source.scratch_directory / "backup.log").read_text()
+
+
+def test_expiry_renews_locks_and_deletes_old_versions(server, tmp_path, cluster):
+    config = server.write_config(tmp_path / "backup.toml")
+    cluster.create_disk("idle", DISK_SIZE)
+    cluster.create_disk("deleted", DISK_SIZE)
+    contents = change_disk(cluster, "idle", 1)
+    change_disk(cluster, "deleted", 2)
+    cluster.run("backup", "init", config, "--interval", "1s", "--keep", "5s",
+                "--index-interval", "2s")
+    process = cluster.spawn("backup", "backup", "run", config)
+    wait_until_saved(cluster, config, "idle", "deleted")
+    old_manifests = set(server.list_versions("site/manifests/"))
+    cluster.run("disk", "delete", "deleted", "--force")
+    wait_until(lambda: old_manifests.isdisjoint(server.list_versions("site/manifests/")),
+               "the first manifests had expired")
+    process.kill()
+    process.wait()
+    assert cluster.run_json("backup", "restore", config, "idle", "--as", "copy")["disk_count"] == 1
+    assert read_disk(cluster, "copy") == contents
+
+
+def test_errors_name_their_cause(tmp_path, s3_port, cluster):
+    def run_failing(*arguments):
+        result = cluster.run("backup", *arguments, check=False)
+        assert result.returncode == 1
+        return result.stderr
+
+    with S3Server(tmp_path / "s3", s3_port, has_object_lock=False) as server:
+        config = server.write_config(tmp_path / "backup.toml")
+        assert "--no-lock" in run_failing("init", config)
+        assert "has no backup" in run_failing("run", config)
+        cluster.run("backup", "init", config, "--no-lock")
+        assert "already has a backup" in run_failing("init", config, "--no-lock")
+        cluster.create_disk("web", DISK_SIZE)
+        change_disk(cluster, "web", 1)
+        cluster.run("disk", "log", "web")  # It folds.
+        cluster.run("backup", "run", config, "--once")
+        assert "already exists" in run_failing("restore", config)
+        assert "no disk or image 'other'" in run_failing("restore", config, "other")
+        assert "precedes the backup" in run_failing("restore", config, "--time", "1d ago")
+
+        (tmp_path / "other.key").write_text(os.urandom(32).hex())
+        for overrides, message in [({"key_file": "other.key"}, "wrong key"),
+                                   ({"secret_key": "wrong"}, "SignatureDoesNotMatch"),
+                                   ({"bucket": "absent"}, "NoSuchBucket"),
+                                   ({"endpoint": server.address}, "'endpoint' must be"),
+                                   ({"buket": "x"}, "unknown key 'buket'")]:
+            other_config = server.write_config(tmp_path / "other.toml", **overrides)
+            assert message in run_failing("run", other_config)
+
+        [(key, _)] = server.list_versions("site/packs/")
+        assert server.send_request("DELETE", f"/{key}")[0] == 204
+        assert "is missing" in run_failing("restore", config, "web", "--as", "copy")
+        assert [disk["name"] for disk in cluster.run_json("disk", "list")] == ["web"]
+        report = json.loads(cluster.run("backup", "verify", config, "--json", check=False).stdout)
+        assert report["problems"] == [f"object '{key[len('site/'):]}' is missing from the bucket"]
+    assert "cannot reach" in run_failing("list", config)
+
+
+def run_page_section(cluster, heading, directory):
+    section = (REPOSITORY / "docs/backup.md").read_text().split(f"\n## {heading}\n")[1]
+    script = re.search(r"^```sh\n(.*?)^```", section, re.MULTILINE | re.DOTALL)[1]
+    path = f"{os.path.dirname(BINARY)}{os.pathsep}{os.environ['PATH']}"
+    run_program("bash", "-eux", "-c", script, cwd=directory,
+                env={**cluster.environment, "PATH": path})
+
+
+def test_guest_boots_from_the_bucket_by_the_commands_of_the_page(server, tmp_path):
+    config = server.write_config(tmp_path / "backup.toml")
+    files = GuestFiles(tmp_path)
+    with make_cluster() as source:
+        source.start()
+        source.run("image", "import", files.root_image_path, "golden")
+        source.run("disk", "create", "web-1", "--from", "golden")
+        run_page_section(source, "Begin a backup", tmp_path)
+        with Guest(files, source.start_gateway(), "web-1") as guest:
+            guest.finish_command()
+            expected_hash = guest.run_command(
+                "dd if=/dev/urandom of=/data bs=1M count=4 conv=fsync status=none; sha256sum /data")
+            guest.shut_down()
+        source.spawn("backup", "backup", "run", config)
+        wait_until_saved(source, config, "web-1")
+    with make_cluster() as target:
+        target.start()
+        run_page_section(target, "Recover from the loss of the site", tmp_path)
+        with Guest(files, target.start_gateway(), "web-1") as guest:
+            guest.finish_command()
+            assert guest.run_command("sha256sum /data") == expected_hash
+            guest.shut_down()
