@@ -89,7 +89,13 @@ Task<Status> BackupWriter::run_round(bool waits_for_all) {
       runtime.get_monotonic_time() + Duration(state_.header.settings().interval_ns()) / 2;
   const WallTime catalog_time = runtime.get_wall_time();
   VARVE_CO_ASSIGN_OR_RETURN(const SourceCatalog catalog, co_await source_.read_catalog());
-  begin_uploads(catalog, catalog_time);
+  update_progress(catalog, catalog_time);
+  // A disk whose upload has outlasted the last round can then begin its next one in this round.
+  Status status = remove_ended_uploads();
+  if (std::ranges::any_of(work_->uploads,
+                          [](const Upload& upload) { return upload.status.has_value(); }))
+    VARVE_CO_RETURN_IF_ERROR(co_await commit_changes(catalog));
+  begin_uploads(catalog);
   begin_index();
   while (!work_->tasks.empty() && (waits_for_all || runtime.get_monotonic_time() < deadline)) {
     // While the bucket fails, uploads wait for their packs without an end.
@@ -97,16 +103,16 @@ Task<Status> BackupWriter::run_round(bool waits_for_all) {
     co_await has_task_ended_.wait_until(waits_for_all ? runtime.get_monotonic_time() + 1s
                                                       : deadline);
   }
-  Status status = remove_ended_uploads();
+  status.Update(remove_ended_uploads());
   VARVE_CO_RETURN_IF_ERROR(co_await commit_changes(catalog));
   if (waits_for_all) co_await work_->tasks.wait_until_empty();
   status.Update(work_->packs.get_upload_status());
   status.Update(std::exchange(work_->maintenance_error, {}));
   if (absl::IsDataLoss(status)) {
     // If another writer has expired the objects, no commit may ever reveal that.
-    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t later_number,
+    VARVE_CO_ASSIGN_OR_RETURN(const auto later_numbers,
                               co_await repository_.list_manifests(state_.header.number()));
-    if (later_number != 0) {
+    if (!later_numbers.empty()) {
       work_.reset();
       co_return absl::AbortedError("another process has continued the backup");
     }
@@ -128,7 +134,7 @@ bool BackupWriter::has_changed(const SourceDisk& disk) const {
          disk.state_token != work_->progress.at(disk.disk.id()).saved_token;
 }
 
-void BackupWriter::begin_uploads(const SourceCatalog& catalog, WallTime catalog_time) {
+void BackupWriter::update_progress(const SourceCatalog& catalog, WallTime catalog_time) {
   const WallTime former_time =
       catalog_time_ == WallTime() ? make_time(state_.header.time_ns()) : catalog_time_;
   auto former_progress = std::exchange(work_->progress, {});
@@ -139,7 +145,9 @@ void BackupWriter::begin_uploads(const SourceCatalog& catalog, WallTime catalog_
     if (!has_changed(disk)) progress.saved_time = catalog_time;
   }
   catalog_time_ = catalog_time;
+}
 
+void BackupWriter::begin_uploads(const SourceCatalog& catalog) {
   std::set<uint64_t> busy_ids;
   for (const Upload& upload : work_->uploads) {
     for (const SourceDisk& disk : upload.disks) busy_ids.insert(disk.disk.id());
@@ -150,7 +158,7 @@ void BackupWriter::begin_uploads(const SourceCatalog& catalog, WallTime catalog_
   };
   for (std::vector<SourceDisk>& disks : partition_disks(catalog)) {
     if (std::ranges::any_of(disks, is_busy) || std::ranges::none_of(disks, needs_point)) continue;
-    work_->uploads.push_back({.disks = std::move(disks), .catalog_time = catalog_time});
+    work_->uploads.push_back({.disks = std::move(disks), .catalog_time = catalog_time_});
     work_->tasks.spawn(run_upload(work_->uploads.back()));
   }
 }

@@ -64,7 +64,8 @@ class BackupWriter {
 
   Task<Status> load_state();
   Status check_may_write() const;
-  void begin_uploads(const SourceCatalog& catalog, WallTime catalog_time);
+  void update_progress(const SourceCatalog& catalog, WallTime catalog_time);
+  void begin_uploads(const SourceCatalog& catalog);
   bool has_changed(const SourceDisk& disk) const;
   bool needs_compaction(uint64_t disk_id) const;
   Task<> run_upload(Upload& upload);

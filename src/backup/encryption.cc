@@ -157,7 +157,7 @@ Result<Buffer> decode_object(const Key& master_key, std::string_view object_key,
   if (!reader.is_valid() || header.magic != object_magic)
     return make_error(StatusCode::kDataLoss, "object '{}' has a damaged header", object_key);
   if (header.version != format_version) {
-    return make_error(StatusCode::kFailedPrecondition,
+    return make_error(StatusCode::kUnimplemented,
                       "object '{}' has format version {}, but this program reads only {}",
                       object_key, header.version, format_version);
   }

@@ -17,6 +17,16 @@ Status make_missing_object_error(std::string_view key) {
   return make_error(StatusCode::kDataLoss, "object '{}' is missing from the bucket", key);
 }
 
+Status make_missing_backup_error() {
+  return absl::FailedPreconditionError(
+      "the bucket has no backup; check the prefix, or run `varve backup init`");
+}
+
+bool is_invalid_object_error(const Status& status) {
+  return absl::IsDataLoss(status) || absl::IsUnauthenticated(status) ||
+         absl::IsUnimplemented(status);
+}
+
 Result<std::vector<Buffer>> decode_frames(const Key& master_key,
                                           const std::vector<FrameLocation>& frames,
                                           const Buffer& bytes) {
@@ -88,8 +98,8 @@ std::map<std::string, ObjectVersion> select_original_versions(const VersionListi
 Task<Status> Repository::initialize(format::Settings settings) {
   const Status conflict = absl::AlreadyExistsError(
       "the bucket already has a backup; configure another bucket or prefix for a new one");
-  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t last_number, co_await list_manifests(0));
-  if (last_number != 0) co_return conflict;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_manifests(0));
+  if (!numbers.empty()) co_return conflict;
   format::Manifest message;
   format::Header& header = *message.mutable_header();
   header = BackupState().make_next_header(Runtime::get_current().get_wall_time());
@@ -117,16 +127,16 @@ void Repository::cache_version(ObjectId id) {
   version_ids_[id.key] = std::move(id.version_id);
 }
 
-Task<Result<uint64_t>> Repository::list_manifests(uint64_t after_number) {
+Task<Result<std::vector<uint64_t>>> Repository::list_manifests(uint64_t after_number) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const VersionListing listing,
       co_await bucket_.list_versions(manifest_key_prefix, get_manifest_key(after_number)));
-  uint64_t last_number = 0;
+  std::vector<uint64_t> numbers;
   for (const auto& [key, version] : select_original_versions(listing)) {
-    last_number = std::max(last_number, parse_manifest_key(key).value_or(0));
+    if (const std::optional<uint64_t> number = parse_manifest_key(key)) numbers.push_back(*number);
     cache_version(version.id);
   }
-  co_return last_number;
+  co_return numbers;
 }
 
 Task<Result<ObjectId>> Repository::find_object(std::string key) {
@@ -178,35 +188,60 @@ Task<Status> Repository::advance_state(BackupState& state, uint64_t number) {
 }
 
 Task<Status> Repository::update_state(BackupState& state) {
-  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t number, co_await list_manifests(state.header.number()));
-  if (number != 0) co_return co_await advance_state(state, number);
-  if (state.header.number() != 0) co_return Status();
-  co_return absl::FailedPreconditionError(
-      "the bucket has no backup; check the prefix, or run `varve backup init`");
+  VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_manifests(state.header.number()));
+  if (!numbers.empty()) co_return co_await advance_state(state, numbers.back());
+  co_return state.header.number() != 0 ? Status() : make_missing_backup_error();
 }
 
-Task<Result<BackupState>> Repository::read_state_at(WallTime time) {
-  VARVE_CO_ASSIGN_OR_RETURN(uint64_t last, co_await list_manifests(0));
-  BackupState state;
-  if (last == 0) co_return co_await update_state(state);
-  VARVE_CO_ASSIGN_OR_RETURN(StoredManifest manifest, co_await read_manifest(last));
-  uint64_t first = manifest.message.header().first_number();
-  VARVE_CO_ASSIGN_OR_RETURN(manifest, co_await read_manifest(first));
-  if (const WallTime oldest = make_time(manifest.message.header().time_ns()); time < oldest) {
-    co_return make_error(StatusCode::kOutOfRange, "time {} precedes the backup, which begins at {}",
-                         format_time(time), format_time(oldest));
+Task<Result<format::Header>> Repository::read_last_valid_header(std::span<const uint64_t> numbers) {
+  Status first_error;
+  for (auto number = numbers.rbegin(); number != numbers.rend(); ++number) {
+    const Result<StoredManifest> manifest = co_await read_manifest(*number);
+    if (manifest.ok()) co_return manifest->message.header();
+    if (!is_invalid_object_error(manifest.status())) co_return manifest.status();
+    first_error.Update(manifest.status());
   }
-  while (first < last) {
-    const uint64_t middle = first + (last - first + 1) / 2;
-    VARVE_CO_ASSIGN_OR_RETURN(manifest, co_await read_manifest(middle));
-    if (make_time(manifest.message.header().time_ns()) <= time) {
-      first = middle;
+  co_return first_error;
+}
+
+// Anyone with the bucket's credential can add an invalid manifest with any number, and lock it.
+Task<Result<BackupState>> Repository::read_state_at(WallTime time) {
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<uint64_t> numbers, co_await list_manifests(0));
+  if (numbers.empty()) co_return make_missing_backup_error();
+  VARVE_CO_ASSIGN_OR_RETURN(const format::Header last, co_await read_last_valid_header(numbers));
+  const bool has_invalid_end = numbers.back() != last.number();
+  std::erase_if(numbers, [&](uint64_t number) {
+    return number < last.first_number() || number > last.number();
+  });
+  uint64_t selected_number = 0;
+  int64_t later_time_ns = 0;
+  for (std::span<const uint64_t> candidates = numbers; !candidates.empty();) {
+    const auto lower_half = candidates.first((candidates.size() + 1) / 2);
+    const Result<format::Header> header = co_await read_last_valid_header(lower_half);
+    if (!is_invalid_object_error(header.status())) VARVE_CO_RETURN_IF_ERROR(header.status());
+    if (header.ok() && make_time(header->time_ns()) > time) {
+      later_time_ns = header->time_ns();
+      candidates = {lower_half.begin(), std::ranges::lower_bound(lower_half, header->number())};
     } else {
-      last = middle - 1;
+      if (header.ok()) selected_number = header->number();
+      candidates = candidates.subspan(lower_half.size());
     }
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await advance_state(state, first));
-  co_return state;
+  if (selected_number == 0) {
+    co_return make_error(StatusCode::kOutOfRange, "time {} precedes the backup, which begins at {}",
+                         format_time(time), format_time(make_time(later_time_ns)));
+  }
+  BackupState state;
+  Status status = co_await advance_state(state, selected_number);
+  // An invalid successor may be what the backup had at time.
+  if (status.ok() && make_time(state.header.time_ns()) < time &&
+      (selected_number != last.number() || has_invalid_end)) {
+    status = (co_await read_manifest(selected_number + 1)).status();
+  }
+  if (status.ok()) co_return state;
+  if (state.header.number() == 0 || !is_invalid_object_error(status)) co_return status;
+  co_return make_error(StatusCode::kDataLoss, "{}; the state before it has the time {}", status,
+                       format_time(make_time(state.header.time_ns())));
 }
 
 EncodedManifest Repository::encode_manifest(format::Manifest message) const {
@@ -228,16 +263,16 @@ Task<Status> Repository::commit_manifest(EncodedManifest encoded) {
   if (version_id.ok() && !is_rule_enforced("backup.commit_checks_listing")) co_return Status();
 
   // The put also succeeds if another writer's manifest has a delete marker, or has expired.
-  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t last_number,
-                            co_await list_manifests(header.number() - 1));
-  if (last_number <= header.number()) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await list_manifests(header.number() - 1));
+  if (numbers.empty()) co_return make_missing_object_error(key);
+  if (numbers.back() == header.number()) {
     VARVE_CO_ASSIGN_OR_RETURN(const ObjectId original, co_await find_object(key));
     if (version_id.ok() && original.version_id == *version_id) co_return Status();
     VARVE_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_object(key, std::nullopt));
     if (compute_hash(bytes) == encoded.manifest.hash) co_return Status();
   }
   co_return make_error(StatusCode::kAborted, "another process has written object '{}'",
-                       get_manifest_key(last_number));
+                       get_manifest_key(numbers.back()));
 }
 
 Task<Status> Repository::commit_final_manifest(BackupState& state) {

@@ -56,11 +56,12 @@ class Repository {
   // Writes the first manifest. Returns kAlreadyExists if the bucket has a backup.
   Task<Status> initialize(format::Settings settings);
 
-  // Returns the newest number, or zero if none is above after_number.
-  Task<Result<uint64_t>> list_manifests(uint64_t after_number);
+  // Returns the numbers above after_number, in ascending order.
+  Task<Result<std::vector<uint64_t>>> list_manifests(uint64_t after_number);
   // Advances state, which may be empty, to the newest manifest.
   Task<Status> update_state(BackupState& state);
-  // Returns the state of the newest manifest at or before time, or kOutOfRange.
+  // Returns the state of the newest manifest at or before time, or kOutOfRange. Unlike
+  // update_state, it skips the invalid manifests that the result does not depend on.
   Task<Result<BackupState>> read_state_at(WallTime time);
   // Calls visit for each number from first through last, in order.
   Task<Status> visit_manifests(uint64_t first, uint64_t last,
@@ -80,6 +81,8 @@ class Repository {
 
  private:
   Task<Result<Buffer>> read_object(std::string key, std::optional<ByteRange> range);
+  // numbers is not empty.
+  Task<Result<format::Header>> read_last_valid_header(std::span<const uint64_t> numbers);
   Task<Status> advance_state(BackupState& state, uint64_t number);
   void cache_version(ObjectId id);
 

@@ -163,6 +163,18 @@ TEST(BackupWriterTest, AFailingDiskDelaysOnlyItselfAndTheSavedTime) {
   EXPECT_GE(fixture.process->writer.get_saved_time(), saved_time + 30s);
 }
 
+TEST(BackupWriterTest, AnUploadThatOutlastsItsRoundSkipsNoRound) {
+  BackupFixture fixture;
+  MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+  disk.stalled_offset = 0;
+  ASSERT_OK(fixture.run_round(false));
+  disk.stalled_offset = UINT64_MAX;
+  fixture.write_block(disk, 0);
+  fixture.simulator.run_for(15s);
+  ASSERT_OK(fixture.run_round(false));
+  EXPECT_OK(fixture.check_latest_restore());
+}
+
 TEST(BackupWriterTest, RefusesAnotherClusterAndASecondInitialization) {
   BackupFixture fixture;
   fixture.source.cluster_id = "other";

@@ -16,7 +16,7 @@ TEST(EncryptionTest, DetectsEveryBitFlipAndTruncation) {
     const Buffer damaged = Buffer::copy_from(object);
     damaged.data()[bit_index / 8] ^= std::byte{1} << (bit_index % 8);
     const Status status = decode_object(key, "name", damaged).status();
-    EXPECT_TRUE(absl::IsDataLoss(status) || absl::IsFailedPrecondition(status)) << bit_index;
+    EXPECT_TRUE(absl::IsDataLoss(status) || absl::IsUnimplemented(status)) << bit_index;
     EXPECT_FALSE(decode_object(key, "name", object.slice(0, bit_index / 8)).ok());
   }
 }

@@ -1,4 +1,5 @@
 #include "backup/backup_fixture.h"
+#include "base/parse.h"
 #include "support/status_matchers.h"
 
 namespace varve::backup {
@@ -78,6 +79,33 @@ TEST(RestoreTest, VerificationNamesEachMissingOrUnlockedObject) {
               ElementsAre(HasSubstr(get_manifest_key(2) + "' is missing"),
                           HasSubstr(key + "' is missing")));
   EXPECT_TRUE(absl::IsDataLoss(fixture.check_restore()));
+}
+
+TEST(RestoreTest, AnInvalidManifestBlocksOnlyTheStatesThatNeedIt) {
+  // Manifests 1 and 5 are indexes, and 9 is the last.
+  for (const uint64_t invalid_number : {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 1000}) {
+    BackupFixture fixture;
+    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+    std::vector<WallTime> times(2, make_time(fixture.read_header()->time_ns()));
+    for (int number = 2; number <= 9; ++number) {
+      fixture.write_block(disk, 0);
+      ASSERT_OK(number == 5 ? fixture.run_daily_rounds(1) : fixture.run_round());
+      times.push_back(make_time(fixture.read_header()->time_ns()));
+    }
+    const std::string key = get_manifest_key(invalid_number);
+    fixture.bucket.objects.erase(key);
+    fixture.bucket.add_version(key, encode_object(Key{}, key, {}, {}));
+    for (uint64_t number = 1; number <= 9; ++number) {
+      SCOPED_TRACE(fmt::format("invalid_number={} number={}", invalid_number, number));
+      const bool is_needed = invalid_number <= number && invalid_number >= (number < 5 ? 1 : 5);
+      const Result<BackupState> state = fixture.read_state(times[number]);
+      EXPECT_EQ(state.ok() ? state->header.number() : 0, is_needed ? 0 : number) << state.status();
+    }
+    if (invalid_number > 5) {
+      EXPECT_THAT(std::string(fixture.read_state().status().message()),
+                  HasSubstr(format_time(times[std::min<uint64_t>(9, invalid_number - 1)])));
+    }
+  }
 }
 
 class Standby {

@@ -4,6 +4,9 @@ import json
 import os
 import random
 import re
+import struct
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -12,6 +15,7 @@ from local_cluster import BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, LocalCluster, r
 from local_cluster import try_reserve_ports, wait_until
 from nbd_client import NbdClient, read_export
 from s3_server import S3Server
+from secured_cluster import SecuredCluster
 
 DISK_SIZE = 8 * MEBIBYTE + 512
 
@@ -137,6 +141,82 @@ def test_standby_follows_and_its_promotion_ends_the_backup(server, tmp_path, sta
     change_disk(source, "web", 3)
     assert writer.wait(TIMEOUT) == 1
     assert "a standby was promoted" in (source.scratch_directory / "backup.log").read_text()
+
+
+@pytest.mark.parametrize("uses_tcp", [False, True], ids=["ordered", "unordered"])
+def test_points_of_a_busy_group_keep_the_write_order(server, tmp_path, cluster, uses_tcp):
+    config = server.write_config(tmp_path / "backup.toml")
+    for name in ("wal", "table"):
+        cluster.create_disk(name, MEBIBYTE)
+    cluster.run("group", "create", "vm", "wal", "table")
+    cluster.run("backup", "init", config, "--interval", "1s", "--keep", "1h")
+    address = cluster.start_gateway(uses_tcp=uses_tcp)
+    is_done = threading.Event()
+
+    def write_counters():
+        with NbdClient(address, "wal") as wal, NbdClient(address, "table") as table:
+            counter = 0
+            while not is_done.is_set():
+                counter += 1
+                for client in (wal, table):
+                    client.write(0, struct.pack("<Q", counter))
+
+    def list_points():
+        result = cluster.run("backup", "list", config, "wal", "--json", check=False)
+        return json.loads(result.stdout) if result.returncode == 0 else []
+
+    with ThreadPoolExecutor() as executor:
+        writer = executor.submit(write_counters)
+        try:
+            cluster.spawn("backup", "backup", "run", config)
+            wait_until(lambda: len(list_points()) >= 2, "two points were saved")
+            cluster.get_owner("wal").kill()
+            point_count = len(list_points()) + 2
+            wait_until(lambda: len(list_points()) >= point_count, "the backup continued")
+        finally:
+            is_done.set()
+        writer.result()
+    for index, point in enumerate(list_points()[:point_count]):
+        cluster.run("backup", "restore", config, "--group", "vm", "--time", point["saved_time"],
+                    "--as", f"copy{index}")
+        wal, table = (struct.unpack_from("<Q", read_export(address, f"copy{index}-{name}"))[0]
+                      for name in ("wal", "table"))
+        assert wal == point["sequence"] and wal - table in (0, 1)
+
+
+def test_secured_cluster_saves_a_disk_that_shrinks_and_grows(server, tmp_path):
+    config = server.write_config(tmp_path / "backup.toml")
+    with SecuredCluster() as cluster:
+        def save_and_compare(copy_name):
+            cluster.run("disk", "export", "web", tmp_path / "expected")  # It folds.
+            cluster.run("backup", "run", config, "--once")
+            cluster.run("backup", "restore", config, "web", "--as", copy_name)
+            cluster.run("disk", "export", copy_name, tmp_path / "actual")
+            assert (tmp_path / "actual").read_bytes() == (tmp_path / "expected").read_bytes()
+
+        cluster.start()
+        cluster.run("backup", "init", config, "--keep", "1h")
+        cluster.create_disk("web", MEBIBYTE + 512)
+        with cluster.open_nbd(cluster.directory, "web") as disk:
+            disk.pwrite(os.urandom(MEBIBYTE + 512), 0)
+        cluster.run("disk", "resize", "web", "--size", "2M")
+        with cluster.open_nbd(cluster.directory, "web") as disk:
+            disk.pwrite(os.urandom(MEBIBYTE), MEBIBYTE)
+        save_and_compare("grown")
+        cluster.run("disk", "restore", "web", "--sequence", 1, "--in-place", "--force")
+        save_and_compare("shrunk")
+        cluster.run("disk", "resize", "web", "--size", "3M")
+        save_and_compare("regrown")
+
+
+def test_original_version_is_found_on_a_later_page_of_the_listing(server, tmp_path, cluster):
+    config = server.write_config(tmp_path / "backup.toml")
+    cluster.run("backup", "init", config, "--keep", "1h")
+    [(key, _)] = server.list_versions("site/manifests/")
+    # curl repeats the request for each number. A page has at most 1,000 versions.
+    server.send_request("PUT", f"/{key}?repetition=[1-1100]", "Content-Length: 0")
+    assert len(server.list_versions("site/manifests/")) == 1000
+    assert cluster.run_json("backup", "verify", config)["manifest_count"] == 1
 
 
 def test_expiry_renews_locks_and_deletes_old_versions(server, tmp_path, cluster):

@@ -6,6 +6,7 @@
 #include <openssl/evp.h>
 
 #include "base/hash.h"
+#include "base/parse.h"
 #include "runtime/thread_pool.h"
 
 namespace varve::backup {
@@ -20,7 +21,7 @@ constexpr size_t max_response_size = gibibyte;
 struct Transfer {
   const std::atomic<bool>& is_stopping;
   std::map<std::string, std::string> headers = {};
-  BufferChain body = {};
+  Buffer body = {};  // Its first body_size bytes are filled.
   size_t body_size = 0;
 };
 
@@ -67,9 +68,17 @@ size_t receive_header(char* data, size_t /*element_size*/, size_t size, Transfer
 }
 
 size_t receive_body(char* data, size_t /*element_size*/, size_t size, Transfer* transfer) {
-  transfer->body_size += size;
-  if (transfer->body_size > max_response_size) return 0;
-  transfer->body.push_back(Buffer::copy_from(to_bytes({data, size})));
+  const size_t end = transfer->body_size + size;
+  if (end > max_response_size) return 0;
+  if (end > transfer->body.size()) {
+    const size_t declared_size = parse_unsigned(transfer->headers["content-length"]).value_or(0);
+    const Buffer former = std::exchange(
+        transfer->body, Buffer::allocate(std::min(max_response_size,
+                                                  declared_size >= end ? declared_size : 2 * end)));
+    copy_bytes(former.get_span().first(transfer->body_size), transfer->body.data());
+  }
+  copy_bytes(to_bytes({data, size}), transfer->body.data() + transfer->body_size);
+  transfer->body_size = end;
   return size;
 }
 
@@ -119,7 +128,7 @@ Result<S3Response> perform_request(CURL* curl, const S3Options& options, const S
   curl_easy_setopt(curl, CURLOPT_NOPROGRESS, 0L);
   const CURLcode code = curl_easy_perform(curl);
   S3Response response{.headers = std::move(transfer.headers),
-                      .body = concatenate_buffers(transfer.body)};
+                      .body = transfer.body.slice(0, transfer.body_size)};
   curl_easy_getinfo(curl, CURLINFO_RESPONSE_CODE, &response.status_code);
   curl_easy_reset(curl);  // The handle must not keep pointers into this frame.
   if (code == CURLE_OK) return response;

@@ -68,7 +68,10 @@ Task<Result<backup::BackupState>> read_state(backup::Repository& repository, adm
   if (time.has_time_ns())
     co_return co_await repository.read_state_at(backup::make_time(time.time_ns()));
   backup::BackupState state;
-  VARVE_CO_RETURN_IF_ERROR(co_await repository.update_state(state));
+  const Status status = co_await repository.update_state(state);
+  // Its error names the newest state that can be restored.
+  if (absl::IsDataLoss(status)) co_return co_await repository.read_state_at(WallTime::max());
+  VARVE_CO_RETURN_IF_ERROR(status);
   co_return state;
 }
 
