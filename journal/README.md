@@ -17,6 +17,7 @@ The [docs](../README.md#documentation) describe the present. Models found, fixed
 | [security](security/README.md) | credentials, grants, revocation |
 | [node](node/README.md) | a node's start, identity and devices |
 | [cli](cli/README.md) | commands, imports and exports |
+| [backup](backup/README.md) | backup to S3, restore, the standby |
 | [bench](bench/README.md) | the load generator, and the figures of whole clusters |
 | [testing](testing/README.md) | the simulator, fault runs, independent checks, continuous integration |
 

@@ -1,0 +1,18 @@
+# Journal: backup
+
+Generated by `scripts/index-journal`.
+
+- [Open problems: backup](open-problems.md)
+- [Safety rules: backup](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [Points as layer stacks in a chain of manifests](decisions/bucket-format.md) | 2027-01-10 | current |
+
+## Measurements
+
+| entry | date | status |
+|---|---|---|
+| [First runs of backup and restore](measurements/first-runs.md) | 2027-01-10 | recorded |

@@ -1,0 +1,19 @@
+# Safety rules: backup
+
+A row without a rule continues the one above it.
+
+| rule | guard | test, by directory in `tests/` | entry |
+|---|---|---|---|
+| A manifest is committed only after its packs are in the bucket. | `backup.packs_precede_manifest` | `backup`: `PacksPrecedeTheirManifest` | [bucket-format](decisions/bucket-format.md) |
+| A commit counts only if its version is the oldest of the last key. | `backup.commit_checks_listing` | `backup`: `ADeleteMarkerDoesNotForkTheChain` | [bucket-format](decisions/bucket-format.md) |
+| No manifest follows a promotion. | `backup.final_manifest_stops_writer` | `backup`: `APromotionDuringARoundStopsTheWriter` | [bucket-format](decisions/bucket-format.md) |
+| A point is a base only while its entry has the same timestamp. | `backup.base_has_same_timestamp` | `backup`: `AReusedSequenceIsNoBase` | [bucket-format](decisions/bucket-format.md) |
+| The members of a group are selected and committed together. | `backup.group_is_one_cut` | `backup`: `AGroupAdvancesOnlyAsAWhole` | [bucket-format](decisions/bucket-format.md) |
+| A manifest refers only to packs that the last index lists, or to newer ones. | `backup.index_lists_unfinished_packs` | `backup`: `KeepsThePacksOfASlowUpload` | [bucket-format](decisions/bucket-format.md) |
+| | `backup.index_clears_deduplication` | `backup`: `DeduplicatesAgainstNoExpiredPack` | [bucket-format](decisions/bucket-format.md) |
+| Expiry follows the server's clock. | `backup.expiry_uses_server_time` | `backup`: `AFastHostClockShortensNothing` | [bucket-format](decisions/bucket-format.md) |
+| The packs of the newest index stay locked. | `backup.index_renews_locks` | `backup`: `LocksProtectAnIdleDisk` | [bucket-format](decisions/bucket-format.md) |
+| Readers use the oldest version of each key. | `backup.reads_oldest_version` | `backup`: `IgnoresOverwritesAndDeleteMarkers` | [bucket-format](decisions/bucket-format.md) |
+| An object is authentic only under its own key name. | `backup.key_depends_on_object_name` | `backup`: `RefusesARenamedObject` | [bucket-format](decisions/bucket-format.md) |
+| A disk gets its name only once it is complete. | `backup.only_complete_disk_is_published` | `backup`: `ADamagedPackYieldsNoDisk` | [bucket-format](decisions/bucket-format.md) |
+| A standby records a point only after all of its writes. | `backup.tag_follows_complete_point` | `backup`: `RepeatsAnInterruptedUpdate` | [bucket-format](decisions/bucket-format.md) |
