@@ -80,6 +80,7 @@ struct MapUsage {
 
 Task<Result<MapUsage>> scan_maps(Repository& repository, const BackupState& state) {
   std::vector<uint64_t> disk_ids;
+  disk_ids.reserve(state.points.size());
   for (const auto& [disk_id, point] : state.points) disk_ids.push_back(disk_id);
   MapUsage usage;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(

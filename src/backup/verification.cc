@@ -93,6 +93,7 @@ class Verification {
 
   Task<Status> check_maps() {
     std::vector<const format::Point*> points;
+    points.reserve(state_.points.size());
     for (const auto& [disk_id, point] : state_.points) points.push_back(&point);
     co_return co_await for_each_concurrently(
         points.size(), max_concurrent_request_count, [&](size_t index) -> Task<Status> {
@@ -110,6 +111,7 @@ class Verification {
   // The newest state must stay locked for keep after it was written.
   Task<Status> check_locks() {
     std::vector<std::string> keys;
+    keys.reserve(state_.packs.size());
     for (const auto& [pack, entry] : state_.packs) keys.push_back(pack.get_key());
     for (uint64_t number = state_.header.index_number(); number <= state_.header.number(); ++number)
       keys.push_back(get_manifest_key(number));

@@ -15,6 +15,7 @@ constexpr size_t max_concurrent_table_count = 32;
 Task<std::map<StreamId, disk::StreamTable>> load_stream_tables(store::ObjectStore& store,
                                                                const disk::StreamRecords& streams) {
   std::vector<StreamId> stream_ids;
+  stream_ids.reserve(streams.size());
   for (const auto& [id, stream] : streams) stream_ids.push_back(id);
   std::map<StreamId, disk::StreamTable> tables;
   const auto load_table = [&](size_t index) -> Task<Status> {

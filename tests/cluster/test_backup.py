@@ -280,9 +280,8 @@ def test_errors_name_their_cause(tmp_path, s3_port, cluster):
 def run_page_section(cluster, heading, directory):
     section = (REPOSITORY / "docs/backup.md").read_text().split(f"\n## {heading}\n")[1]
     script = re.search(r"^```sh\n(.*?)^```", section, re.MULTILINE | re.DOTALL)[1]
-    path = f"{os.path.dirname(BINARY)}{os.pathsep}{os.environ['PATH']}"
-    run_program("bash", "-eux", "-c", script, cwd=directory,
-                env={**cluster.environment, "PATH": path})
+    run_program("bash", "-eux", "-c", 'varve() { "$0" "$@"; }\n' + script, BINARY, cwd=directory,
+                env=cluster.environment)
 
 
 def test_guest_boots_from_the_bucket_by_the_commands_of_the_page(server, tmp_path):
