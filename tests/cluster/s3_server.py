@@ -5,16 +5,17 @@ import os
 import re
 import shutil
 import subprocess
+from pathlib import Path
 
-from local_cluster import REPOSITORY, run_program, wait_until
+from local_cluster import run_program, wait_until
 
 BUCKET = "backups"
 
 
 def find_server_binary():
-    path = os.environ.get("VARVE_MINIO") or shutil.which("minio", path=os.pathsep.join(
-        [str(REPOSITORY / "build/minio/bin"), os.environ["PATH"]]))
-    assert path, "minio is not installed: run scripts/install-minio, or set VARVE_MINIO"
+    cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+    path = shutil.which("minio") or shutil.which(cache_directory / "varve/minio/bin/minio")
+    assert path, "minio is not installed: run scripts/install-minio"
     return path
 
 
