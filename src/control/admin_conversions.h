@@ -37,6 +37,7 @@ inline admin::Disk convert_disk(const disk::DiskRecord& record, NodeId owner_id)
   if (record.is_deleted()) disk.set_deleted_at_ns(record.deleted_at_ns());
   *disk.mutable_label_list() = record.settings().label_list();
   disk.set_is_published(record.settings().is_published());
+  disk.set_is_excluded_from_backup(record.settings().is_excluded_from_backup());
   disk.set_owner_node_id(get_value(owner_id));
   return disk;
 }

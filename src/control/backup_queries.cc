@@ -3,6 +3,7 @@
 #include "control/admin_conversions.h"
 #include "disk/catalog/groups.h"
 #include "disk/catalog/stream_table.h"
+#include "history/disk_diff.h"
 #include "history/history_queries.h"
 #include "runtime/combinators.h"
 
@@ -44,6 +45,19 @@ bool is_exact(const std::vector<disk::CutPoint>& cut) {
   return std::ranges::none_of(cut, &disk::CutPoint::may_be_unordered);
 }
 
+Task<Result<std::unique_ptr<history::BlockMap>>> open_block_map(DiskAdminProxy disks,
+                                                                history::HistoryContext& history,
+                                                                std::string name,
+                                                                SequenceNumber sequence) {
+  const disk::EntryRange range{.last = sequence};
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const disk::ResolvedRange resolved,
+      co_await disks.call_on_admin_loop(&disk::DiskAdmin::resolve_range, name, range));
+  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                            co_await history::load_disk_head(history, resolved.head_hash));
+  co_return co_await history::open_block_map_at(history, head, sequence);
+}
+
 }  // namespace
 
 Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
@@ -60,6 +74,7 @@ Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
     admin::DiskHead& head = *response.add_heads();
     *head.mutable_disk() = convert_disk(record, {});
     head.set_head(find_head(record, tables));
+    head.set_source_image_id(record.source_image_id());
     head.set_group_name(group_names[DiskId{record.id()}]);
   }
   co_return response;
@@ -96,6 +111,28 @@ Task<Result<admin::QueryResponse>> select_folded_cut(meta::NodeContext context,
   VARVE_CO_RETURN_IF_ERROR(cut.status());
   response.clear_cut_sequences();
   for (const disk::CutPoint& point : *cut) response.add_cut_sequences(get_value(point.sequence));
+  co_return response;
+}
+
+Task<Result<admin::QueryResponse>> read_image_diff(DiskAdminProxy disks,
+                                                   history::HistoryContext& history,
+                                                   admin::ReadImageDiff request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto image_map,
+                            co_await open_block_map(disks, history, request.image_name(), {}));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto disk_map,
+      co_await open_block_map(disks, history, request.name(), SequenceNumber{request.sequence()}));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const history::DiffPage page,
+      co_await history::find_changed_extents(history, *image_map, *disk_map,
+                                             align_down(request.first_offset(), block_size)));
+  admin::QueryResponse response;
+  for (const history::ChangedExtent& extent : page.extents) {
+    admin::Extent& message = *response.add_extents();
+    message.set_offset(extent.offset);
+    message.set_length(extent.length);
+  }
+  if (page.next_offset) response.set_next_offset(*page.next_offset);
   co_return response;
 }
 

@@ -18,4 +18,9 @@ Task<Result<admin::QueryResponse>> select_folded_cut(meta::NodeContext context,
                                                      history::HistoryContext& history,
                                                      admin::SelectCut request);
 
+// Both states must be pinned by the caller.
+Task<Result<admin::QueryResponse>> read_image_diff(DiskAdminProxy disks,
+                                                   history::HistoryContext& history,
+                                                   admin::ReadImageDiff request);
+
 }  // namespace varve::control

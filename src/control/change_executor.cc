@@ -268,6 +268,10 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
     VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a label"));
     settings.labels = request.label_list();
   }
+  if (request.has_is_excluded_from_backup()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a backup"));
+    settings.is_excluded_from_backup = request.is_excluded_from_backup();
+  }
   settings.refuses_shorter_retention = request.refuses_shorter_retention();
   VARVE_CO_RETURN_IF_ERROR(
       co_await check_settings_fit_quota(context_.meta, request.name(), settings));

@@ -148,6 +148,8 @@ Task<Result<admin::QueryResponse>> ControlPlane::run_query(admin::Query query) {
       co_return co_await list_disk_heads(context_, history_.get_store());
     case admin::Query::kSelectCut:
       co_return co_await select_folded_cut(context_, disks_, history_, query.select_cut());
+    case admin::Query::kReadImageDiff:
+      co_return co_await read_image_diff(disks_, history_, query.read_image_diff());
     case admin::Query::kListGroups:
       co_return co_await describe_groups(context_.meta, query.list_groups());
     case admin::Query::kReadGroupTimeline:

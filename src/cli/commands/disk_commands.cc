@@ -143,6 +143,7 @@ struct SetArguments {
   std::optional<uint64_t> max_iops;
   std::optional<uint64_t> max_bytes_per_second;
   std::optional<disk::LabelList> labels;
+  std::string backup;
 };
 
 Task<Status> run_set(Session& session, const SetArguments& arguments) {
@@ -151,6 +152,7 @@ Task<Status> run_set(Session& session, const SetArguments& arguments) {
   settings.set_name(arguments.name);
   if (arguments.retention) settings.set_retention_ns(arguments.retention->count());
   if (arguments.labels) *settings.mutable_label_list() = *arguments.labels;
+  if (!arguments.backup.empty()) settings.set_is_excluded_from_backup(arguments.backup == "off");
   if (arguments.max_iops) settings.set_max_iops(*arguments.max_iops);
   if (arguments.max_bytes_per_second) {
     settings.set_max_bytes_per_second(*arguments.max_bytes_per_second);
@@ -166,7 +168,7 @@ void add_set_command(CommandLine& command_line, CLI::App& group) {
                                 "varve disk set web-1 --retention 7d --max-iops 5000"},
                                run_set);
   add_disk_option(app, "name", arguments.name, "The disk");
-  CLI::App& settings = *app.add_option_group("Settings")->require_option(1, 4);
+  CLI::App& settings = *app.add_option_group("Settings")->require_option(1, 5);
   add_parsed_option(settings, "--labels", "KEY=VALUE,...", arguments.labels, parse_labels,
                     "Replace all its labels");
   add_parsed_option(settings, "--retention", "DURATION", arguments.retention, parse_retention,
@@ -175,6 +177,9 @@ void add_set_command(CommandLine& command_line, CLI::App& group) {
                     "Requests per second; 0 is unlimited");
   add_parsed_option(settings, "--max-bandwidth", "SIZE", arguments.max_bytes_per_second, parse_size,
                     "Bytes per second, such as 100M; 0 is unlimited");
+  settings
+      .add_option("--backup", arguments.backup, "Whether `varve backup` saves it (default: on)")
+      ->check(CLI::IsMember({"on", "off"}));
 }
 
 struct MoveArguments {

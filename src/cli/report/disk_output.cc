@@ -66,7 +66,9 @@ Task<Status> print_disk_details(Session& session, std::string name) {
   const auto& [details, attachments] = report;
   const v1::Disk message = api::present_report(report, session.tls != nullptr);
   if (session.is_json) {
-    print_json(convert_to_json(session, message, details));
+    Json value = convert_to_json(session, message, details);
+    value["backup"] = !details.disk().is_excluded_from_backup();
+    print_json(value);
     co_return Status();
   }
   const admin::Disk& disk = details.disk();
@@ -86,6 +88,7 @@ Task<Status> print_disk_details(Session& session, std::string name) {
       {"max IOPS", disk.max_iops() == 0 ? "unlimited" : std::to_string(disk.max_iops())},
       {"max bandwidth", bandwidth == 0 ? "unlimited" : format_size(bandwidth) + "/s"},
       {"shared", disk.is_shared() ? "yes" : "no"},
+      {"backup", disk.is_excluded_from_backup() ? "off" : "on"},
       {"owner", format_owner(disk)},
       {"NBD URI", message.window().nbd_uri()},
   };

@@ -39,6 +39,7 @@ struct SettingsChange {
   std::optional<uint64_t> max_bytes_per_second;
   std::optional<LabelList> labels = {};
   bool refuses_shorter_retention = false;
+  std::optional<bool> is_excluded_from_backup = {};
 };
 
 // Administrative operations on any disk of the cluster, from any node. Each reaches the owner if it

@@ -158,6 +158,8 @@ class OwnerOperation {
     DiskSettings& settings = *record.mutable_settings();
     if (request.has_retention_ns()) apply_retention(record, Duration(request.retention_ns()));
     if (request.has_label_list()) *settings.mutable_label_list() = request.label_list();
+    if (request.has_is_excluded_from_backup())
+      settings.set_is_excluded_from_backup(request.is_excluded_from_backup());
     if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
     if (request.has_max_bytes_per_second()) {
       settings.set_max_bytes_per_second(request.max_bytes_per_second());
