@@ -174,6 +174,7 @@ class BatchReplicator {
       get_counter("varve_log_hedges_total", "Appends that exceeded their hedge timeout.");
   QuorumConfirmer confirmer_{
       context_.runtime,
+      context_.node_id,
       context_.seal_tokens,
       members_,
       options_.min_hedge_delay,

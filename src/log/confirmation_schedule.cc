@@ -11,6 +11,10 @@ constexpr int smoothing_divisor = 16;
 constexpr Duration max_sample = 10ms;
 // Reads that arrive closer together count as one arrival, since they share a round anyway.
 constexpr Duration min_arrival_interval = 20us;
+constexpr uint64_t initial_measured_round_count = uint64_t{2} * smoothing_divisor;
+constexpr uint64_t rounds_per_sample = 16;
+// The loop's other input can wait as long as a round that is not measured.
+constexpr Duration max_silent_round_duration = 1ms;
 
 void update_average(Duration& average, Duration sample) {
   average += (std::min(sample, max_sample) - average) / smoothing_divisor;
@@ -30,6 +34,12 @@ bool ConfirmationSchedule::should_start_round(MonotonicTime now, MonotonicTime b
 
 void ConfirmationSchedule::record_read_duration(Duration duration) {
   update_average(read_duration_, duration);
+}
+
+bool ConfirmationSchedule::should_measure_round() {
+  ++round_count_;
+  return round_count_ <= initial_measured_round_count || round_count_ % rounds_per_sample == 0 ||
+         round_duration_ > max_silent_round_duration;
 }
 
 void ConfirmationSchedule::record_round_duration(Duration duration) {

@@ -18,6 +18,8 @@ class ConfirmationSchedule {
   // duration is the time from a read's arrival until its data was ready.
   void record_read_duration(Duration duration);
   void record_round_start() { oldest_arrival_time_.reset(); }
+  // Called at the start of each round. The replies of a measured round must wake the loop at once.
+  bool should_measure_round();
   void record_round_duration(Duration duration);
   // A batch has left, and the members are expected to have accepted it at reply_time.
   void record_batch(MonotonicTime reply_time);
@@ -27,6 +29,7 @@ class ConfirmationSchedule {
   Duration read_duration_{};
   Duration round_duration_{};
   Duration arrival_interval_{};
+  uint64_t round_count_ = 0;
   MonotonicTime last_arrival_time_;
   // Of the reads that nothing in flight is expected to confirm in time.
   std::optional<MonotonicTime> oldest_arrival_time_;

@@ -6,10 +6,11 @@
 
 namespace varve::log {
 
-QuorumConfirmer::QuorumConfirmer(Runtime& runtime, meta::SealTokens& tokens,
+QuorumConfirmer::QuorumConfirmer(Runtime& runtime, NodeId own_node_id, meta::SealTokens& tokens,
                                  const SegmentMembers& members, Duration hedge_delay,
                                  HeartbeatSender send_heartbeat, std::function<bool()> may_confirm)
     : runtime_(runtime),
+      own_node_id_(own_node_id),
       tokens_(tokens),
       members_(members),
       hedge_delay_(hedge_delay),
@@ -40,6 +41,7 @@ Task<bool> QuorumConfirmer::wait_until_confirmed(PendingConfirmation request,
   schedule_.record_read_duration(runtime_.get_monotonic_time() - request.arrival_time);
   awaited_through_ = std::max(awaited_through_, request.read_number);
   may_need_round_.notify_all();
+  update_silent_reply_count();
   while (request.read_number > confirmed_through_ && !is_stopped_ &&
          co_await has_result_.wait_until(deadline)) {
   }
@@ -63,6 +65,7 @@ void QuorumConfirmer::reset_members() {
   progress_ = {};
   round_member_count_ = 0;
   if (was_round_running) start_round();
+  update_silent_reply_count();
 }
 
 void QuorumConfirmer::stop() {
@@ -72,7 +75,9 @@ void QuorumConfirmer::stop() {
 
 std::optional<meta::SealTokens::Peer> QuorumConfirmer::find_store_peer(size_t member_index) const {
   const meta::SealToken token = progress_[member_index].token;
-  const meta::SealTokens::Peer peer = tokens_.get_peer(members_.get_node_id(member_index));
+  const NodeId id = members_.get_node_id(member_index);
+  const meta::SealTokens::Peer peer =
+      id == own_node_id_ ? tokens_.get_own_state() : tokens_.get_peer(id);
   if (token == meta::SealToken{} || peer.token != token) return std::nullopt;
   return peer;
 }
@@ -96,6 +101,7 @@ void QuorumConfirmer::update_confirmed_reads() {
     confirmed_through_ = numbers[write_quorum - 1];
     has_result_.notify_all();
   }
+  update_silent_reply_count();
   if (!is_round_running()) has_acceptance_.notify_all();
 }
 
@@ -121,11 +127,17 @@ Task<> QuorumConfirmer::run_rounds() {
     collect_store_responses();
     if (!needs_round() || is_stopped_) continue;
     const MonotonicTime start_time = runtime_.get_monotonic_time();
+    const bool is_measured = schedule_.should_measure_round();
+    may_replies_be_silent_ = !is_measured;
     start_round();
     while (is_round_running()) {
-      if (!co_await has_acceptance_.wait_for(hedge_delay_)) send_to_remaining_members();
+      update_silent_reply_count();
+      if (co_await has_acceptance_.wait_for(hedge_delay_)) continue;
+      may_replies_be_silent_ = false;
+      send_to_remaining_members();
     }
-    schedule_.record_round_duration(runtime_.get_monotonic_time() - start_time);
+    update_silent_reply_count();
+    if (is_measured) schedule_.record_round_duration(runtime_.get_monotonic_time() - start_time);
   }
 }
 
@@ -173,6 +185,22 @@ Task<> QuorumConfirmer::confirm_with_member(size_t member_index) {
   ++progress.pending_count;
   progress.is_late = !co_await send_heartbeat_(member_index);
   --progress.pending_count;
+  update_silent_reply_count();
+}
+
+// A reply need not wake the loop before the data of the reads is ready, and then only the last one
+// of the round must.
+void QuorumConfirmer::update_silent_reply_count() {
+  int count = 0;
+  if (may_replies_be_silent_ && is_round_running()) {
+    for (size_t index = 0; index < members_.size(); ++index) {
+      const MemberProgress& progress = progress_[index];
+      count += progress.pending_count > 0 && progress.unsealed_through < round_read_number_ &&
+               !progress.is_late && members_.get_node_id(index) != own_node_id_;
+    }
+    if (count > 0 && is_read_waiting()) --count;
+  }
+  runtime_.change_silent_completion_count(count - std::exchange(silent_reply_count_, count));
 }
 
 }  // namespace varve::log

@@ -23,8 +23,9 @@ struct PendingConfirmation {
 // confirmed once three members of one segment have each shown that they had not sealed the stream
 // after its arrival. Recovery seals all but two members first, so no successor had served anything
 // by then. A member shows that by accepting a batch or a heartbeat, or by answering a store request
-// with the SealToken of such an acceptance. A round of heartbeats supplies what that traffic lacks.
-// One round runs at a time, for all reads that have arrived. Thread: one event loop.
+// with the SealToken of such an acceptance; the token of this process is read from memory. A round
+// of heartbeats supplies what that traffic lacks. One round runs at a time, for all reads that have
+// arrived. Thread: one event loop.
 class QuorumConfirmer {
  public:
   // Returns whether that member of the current segment accepted a heartbeat, which it has also
@@ -32,9 +33,11 @@ class QuorumConfirmer {
   using HeartbeatSender = std::function<Task<bool>(size_t member_index)>;
 
   // No read is confirmed while may_confirm returns false.
-  QuorumConfirmer(Runtime& runtime, meta::SealTokens& tokens, const SegmentMembers& members,
-                  Duration hedge_delay, HeartbeatSender send_heartbeat,
-                  std::function<bool()> may_confirm);
+  QuorumConfirmer(Runtime& runtime, NodeId own_node_id, meta::SealTokens& tokens,
+                  const SegmentMembers& members, Duration hedge_delay,
+                  HeartbeatSender send_heartbeat, std::function<bool()> may_confirm);
+  QuorumConfirmer(const QuorumConfirmer&) = delete;
+  ~QuorumConfirmer() { runtime_.change_silent_completion_count(-silent_reply_count_); }
 
   // Call it when a read arrives. See ConfirmationSchedule for batch_reply_time.
   PendingConfirmation request_confirmation(MonotonicTime batch_reply_time);
@@ -59,7 +62,7 @@ class QuorumConfirmer {
     bool is_late = false;  // It has not accepted a heartbeat since one outlasted the hedge delay.
   };
 
-  // Returns nothing unless the member's store has answered with the token of its acceptance.
+  // Returns nothing unless the member is known to have the token of its acceptance.
   std::optional<meta::SealTokens::Peer> find_store_peer(size_t member_index) const;
   void collect_store_responses();
   void update_confirmed_reads();
@@ -71,8 +74,10 @@ class QuorumConfirmer {
   void start_round();
   void send_to_remaining_members();
   Task<> confirm_with_member(size_t member_index);
+  void update_silent_reply_count();
 
   Runtime& runtime_;
+  const NodeId own_node_id_;
   meta::SealTokens& tokens_;
   const SegmentMembers& members_;
   const Duration hedge_delay_;
@@ -86,6 +91,8 @@ class QuorumConfirmer {
   ReadNumber round_read_number_{};  // The last read before the start of the latest round.
   // The members from which that round needs an acceptance; store responses supply the others.
   size_t round_member_count_ = 0;
+  bool may_replies_be_silent_ = false;
+  int silent_reply_count_ = 0;  // Has been added to the count of runtime_.
   bool is_stopped_ = false;
   Condition may_need_round_;
   Condition has_acceptance_;

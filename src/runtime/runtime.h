@@ -39,6 +39,11 @@ class Runtime : public Scheduler {
   // If the loop sleeps after this loop iteration, only a timer wakes it before deadline, so that
   // the I/O completions and posted callbacks of that time share one wake-up.
   virtual void defer_events_until(MonotonicTime /*deadline*/) {}
+  // A sleeping loop wakes for I/O only once more operations have completed than the sum of all
+  // values of change. A caller adds the replies that are useless before a later completion, and
+  // subtracts each when it arrives or is late. Other input waits at most as long as those replies.
+  void change_silent_completion_count(int change) { silent_completion_count_ += change; }
+  int get_silent_completion_count() const { return silent_completion_count_; }
   virtual DeferredInput& get_deferred_input() = 0;
   // When this loop next sends a periodic batch. In the past while it sends none.
   MonotonicTime get_next_reaping_time() { return get_deferred_input().get_next_reaping_time(); }
@@ -58,6 +63,7 @@ class Runtime : public Scheduler {
 
  private:
   LoopScheduler loop_scheduler_;
+  int silent_completion_count_ = 0;
 };
 
 // A long computation awaits this between steps of at most about LoopScheduler::slice_duration.

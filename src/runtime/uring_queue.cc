@@ -66,13 +66,12 @@ void UringQueue::abandon_request(std::unique_ptr<Request> request) {
   enqueue_entry(entry, nullptr);
 }
 
-size_t UringQueue::submit_entries(Duration timeout, WakeUp wake_up) {
+size_t UringQueue::submit_entries(Duration timeout, unsigned wait_count) {
   if (timeout <= Duration::zero()) {
     check_enter_result(io_uring_submit_and_get_events(&ring_));
   } else {
     __kernel_timespec timespec{.tv_sec = timeout / 1s, .tv_nsec = (timeout % 1s).count()};
     io_uring_cqe* completion = nullptr;
-    const unsigned wait_count = wake_up == WakeUp::at_timeout ? submission_queue_size : 1;
     check_enter_result(
         io_uring_submit_and_wait_timeout(&ring_, &completion, wait_count, &timespec, nullptr));
   }

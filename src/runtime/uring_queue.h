@@ -34,7 +34,8 @@ class UringQueue {
     Condition is_complete;
   };
 
-  enum class WakeUp { at_completion, at_timeout };
+  // A wait_count that leaves the wake-up to the timeout.
+  static constexpr unsigned max_wait_count = 256;
 
   UringQueue() = default;
   UringQueue(const UringQueue&) = delete;
@@ -45,9 +46,9 @@ class UringQueue {
   void enqueue_entry(const io_uring_sqe& entry, Request* request);
   // Deletes request once the kernel no longer uses it.
   void abandon_request(std::unique_ptr<Request> request);
-  // Enters the kernel once, waits up to timeout, and wakes the awaiting tasks. Returns the number
-  // of completions.
-  size_t submit_entries(Duration timeout, WakeUp wake_up = WakeUp::at_completion);
+  // Enters the kernel once, waits up to timeout for wait_count completions, and wakes the awaiting
+  // tasks. Returns the number of completions.
+  size_t submit_entries(Duration timeout, unsigned wait_count = 1);
 
  private:
   size_t reap_completions();

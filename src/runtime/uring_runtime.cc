@@ -136,7 +136,7 @@ void UringRuntime::wait_for_events() {
   if (now < poll_deadline_) return poll_for_events(std::min(iteration_time, poll_deadline_));
   if (now < deferral_deadline && !has_posted_callbacks()) {
     queue_.submit_entries(std::min(iteration_time, deferral_deadline) - now,
-                          UringQueue::WakeUp::at_timeout);
+                          UringQueue::max_wait_count);
     return;
   }
   Duration timeout = iteration_time - now;
@@ -145,7 +145,7 @@ void UringRuntime::wait_for_events() {
     is_sleeping_ = posted_callbacks_.empty();
     if (!is_sleeping_) timeout = Duration::zero();
   }
-  queue_.submit_entries(timeout);
+  queue_.submit_entries(timeout, 1 + get_silent_completion_count());
 }
 
 void UringRuntime::poll_for_events(MonotonicTime deadline) {

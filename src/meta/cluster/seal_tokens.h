@@ -45,6 +45,8 @@ class SealTokens {
         token == peer.token ? std::max(peer.answered_through, read_number) : read_number;
     peer.token = token;
   }
+  // What a request to this process would show if it were answered at once.
+  Peer get_own_state() const { return {last_read_number_, last_read_number_, own_token_}; }
   Peer get_peer(NodeId node_id) const {
     const auto peer = peers_.find(node_id);
     return peer == peers_.end() ? Peer() : peer->second;
