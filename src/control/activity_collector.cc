@@ -1,5 +1,7 @@
 #include "control/activity_collector.h"
 
+#include <set>
+
 #include "disk/catalog/catalog.h"
 #include "disk/operations/disk_activity.h"
 #include "disk/protocol/owner_protocol.h"
@@ -17,7 +19,7 @@ constexpr size_t max_concurrent_read_count = 256;
 void ActivityCollector::add_disk(admin::Disk& disk, const disk::DiskRecord& record) {
   disks_.push_back(&disk);
   if (disk.owner_node_id() != 0) {
-    owner_ids_.insert(NodeId{disk.owner_node_id()});
+    requests_[NodeId{disk.owner_node_id()}].add_disk_ids(disk.id());
     owned_disks_[disk.id()] = &disk;
   } else if (const Result<Hash> head_hash = parse_hash(record.head());
              head_hash.ok() && record.owner_stream_id() == 0) {
@@ -27,7 +29,7 @@ void ActivityCollector::add_disk(admin::Disk& disk, const disk::DiskRecord& reco
 
 Task<> ActivityCollector::collect_activities() {
   TaskGroup tasks;
-  for (const NodeId node_id : owner_ids_) tasks.spawn(query_owner(node_id));
+  for (const auto& [node_id, request] : requests_) tasks.spawn(query_owner(node_id, request));
   for (size_t count = 0; count < max_concurrent_read_count && !unread_heads_.empty(); ++count)
     tasks.spawn(read_heads());
   co_await tasks.wait_until_empty();
@@ -54,7 +56,8 @@ Task<> ActivityCollector::add_shares_of_removed_images() {
     disk::DiskActivity& activity = *disk->mutable_activity();
     uint64_t private_bytes = activity.private_bytes();
     for (const disk::ImageShare& share : activity.image_shares()) {
-      if (!image_keys.contains(disk::get_disk_key(DiskId{share.image_id()})))
+      if (share.image_id() == disk->id() ||
+          !image_keys.contains(disk::get_disk_key(DiskId{share.image_id()})))
         private_bytes += share.byte_count();
     }
     activity.set_private_bytes(std::min(private_bytes, disk->size_bytes()));
@@ -62,9 +65,7 @@ Task<> ActivityCollector::add_shares_of_removed_images() {
   }
 }
 
-Task<> ActivityCollector::query_owner(NodeId node_id) {
-  disk::ActivityRequest request;
-  if (owned_disks_.size() == 1) request.set_disk_id(owned_disks_.begin()->first);
+Task<> ActivityCollector::query_owner(NodeId node_id, disk::ActivityRequest request) {
   auto response = co_await disk::call_server_node<disk::ActivityResponse>(
       context_, node_id, disk::activity_method, request, request_timeout);
   if (!response.ok()) co_return;

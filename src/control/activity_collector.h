@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <set>
+#include <map>
 
 #include "control/admin.pb.h"
 #include "disk/catalog/disk_record.pb.h"
@@ -24,14 +24,14 @@ class ActivityCollector {
   Task<> collect_activities();
 
  private:
-  Task<> query_owner(NodeId node_id);
+  Task<> query_owner(NodeId node_id, disk::ActivityRequest request);
   Task<> read_heads();
   Task<> add_shares_of_removed_images();
 
   meta::NodeContext context_;
   history::HistoryContext& history_;
   std::vector<admin::Disk*> disks_;
-  std::set<NodeId> owner_ids_;
+  std::map<NodeId, disk::ActivityRequest> requests_;         // By owner.
   absl::flat_hash_map<uint64_t, admin::Disk*> owned_disks_;  // By id.
   std::vector<std::pair<admin::Disk*, Hash>> unread_heads_;
 };

@@ -264,9 +264,9 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
   if (request.has_max_bytes_per_second()) {
     settings.max_bytes_per_second = request.max_bytes_per_second();
   }
-  if (request.has_label_list()) {
+  if (request.has_label_change()) {
     VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a label"));
-    settings.labels = request.label_list();
+    settings.labels = request.label_change();
   }
   if (request.has_is_excluded_from_backup()) {
     VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a backup"));

@@ -2,6 +2,7 @@
 
 #include "control/admin_conversions.h"
 #include "disk/catalog/catalog_index.h"
+#include "disk/catalog/labels.h"
 #include "disk/catalog/quota.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
@@ -75,7 +76,7 @@ Task<Status> change_image(meta::MetaStore& meta, admin::ChangeImage request,
     if (!image.exists() || image.value.is_deleted() || !image.value.is_image())
       co_return make_error(StatusCode::kNotFound, "no image is named '{}'", request.name());
     disk::DiskSettings& settings = *image.value.mutable_settings();
-    if (request.has_label_list()) *settings.mutable_label_list() = request.label_list();
+    VARVE_CO_RETURN_IF_ERROR(disk::apply_label_change(settings, request.label_change()));
     if (request.has_is_published()) {
       settings.set_is_published(request.is_published());
       const std::string index_key = disk::get_published_image_key(image.value);

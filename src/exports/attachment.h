@@ -71,7 +71,7 @@ class Session {
 
 // A session that a node serves. Errors:
 //   kOutOfRange         the range ends past the disk
-//   kResourceExhausted  the cluster is full; the write was not applied
+//   kResourceExhausted  the cluster is full or a quota is exceeded; the write was not applied
 //   kPermissionDenied   the export is read-only, or the session is fenced
 //   kDataLoss           no node has an intact copy of a block
 //   kUnavailable        this server no longer serves the disk: close the connection without a
@@ -129,6 +129,10 @@ class Attachment : public Session {
                                                                      size_t max_extent_count) = 0;
   // Loads a bounded prefix of the range into the cache.
   virtual Task<Status> prefetch(uint64_t offset, uint64_t length) = 0;
+
+  // Statistics. The connection reports each read, and each request of submit_write, that succeeds.
+  virtual void record_read_completion(uint32_t /*length*/, MonotonicTime /*arrival_time*/) {}
+  virtual void record_write_completion(MonotonicTime /*arrival_time*/) {}
 
   // Says that every request has a reply, and that the client will not resume the session.
   virtual void detach() {}

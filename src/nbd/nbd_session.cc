@@ -95,6 +95,7 @@ Task<Status> NbdSession::run() {
 // Each co_await below is behind a test, so that a buffered write runs without a coroutine call.
 Task<Status> NbdSession::receive_requests() {
   SocketReader& reader = connection_.get_reader();
+  record_arrival();
   while (!ignores_requests_) {
     while (has_too_many_requests()) co_await has_finished_request_.wait();
     if (has_too_much_output()) VARVE_CO_RETURN_IF_ERROR(co_await replies_.flush());
@@ -103,11 +104,13 @@ Task<Status> NbdSession::receive_requests() {
       is_awaiting_header_ = true;
       const Status status = co_await reader.fill(1);
       is_awaiting_header_ = false;
+      record_arrival();
       VARVE_CO_RETURN_IF_ERROR(status);
       continue;  // The requests that try_start_request took meanwhile count against the limits.
     }
     if (reader.get_buffered_bytes().size() < sizeof(NbdRequestHeader)) {
       VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(NbdRequestHeader)));
+      record_arrival();
     }
     const auto request = connection_.take_value<NbdRequestHeader>();
     if (request.magic != nbd_request_magic) {
@@ -155,13 +158,14 @@ Task<Status> NbdSession::receive_requests() {
     const uint64_t size = get_reply_space_size(request);
     std::optional<ReplySpace> space = try_reserve_private_space(size);
     if (!space) space = co_await reserve_space(size);
-    queries_.spawn(run_query(request, std::move(*space)));
+    queries_.spawn(run_query(request, std::move(*space), arrival_time_));
   }
   // Closing with unread input would reset the connection, which could drop the refusal.
   co_return co_await connection_.discard_input(std::numeric_limits<uint64_t>::max());
 }
 
 size_t NbdSession::consume_input(ByteSpan bytes) {
+  if (is_awaiting_header_) record_arrival();
   size_t consumed_size = partial_write_ ? continue_partial_write(bytes) : 0;
   while (bytes.size() - consumed_size >= sizeof(NbdRequestHeader)) {
     ByteReader reader(bytes.subspan(consumed_size));
@@ -194,7 +198,8 @@ bool NbdSession::try_start_request(const NbdRequestHeader& request, ByteSpan pay
   }
   std::optional<ReplySpace> space = try_reserve_private_space(get_reply_space_size(request));
   if (!space || !attachment_.try_admit(false, get_transfer_size(request))) return false;
-  if (!try_serve_from_cache(request)) queries_.spawn(run_query(request, std::move(*space)));
+  if (!try_serve_from_cache(request))
+    queries_.spawn(run_query(request, std::move(*space), arrival_time_));
   return true;
 }
 
@@ -349,6 +354,7 @@ Task<Status> NbdSession::receive_write(NbdRequestHeader request) {
     }
     if (!permit) co_await has_finished_request_.wait();
   }
+  const bool has_received = connection_.get_reader().get_buffered_bytes().size() < size;
   Buffer payload = Buffer::allocate(size);
   size_t received_size = 0;
   Task<Status> transfer = receive_payload(payload, received_size);
@@ -358,6 +364,7 @@ Task<Status> NbdSession::receive_write(NbdRequestHeader request) {
   }
   VARVE_CO_RETURN_IF_ERROR(co_await transfer);
   if (!ignores_requests_) start_write(request, payload, payload, std::move(permit));
+  if (has_received) record_arrival();
   co_return Status();
 }
 
@@ -394,7 +401,7 @@ void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
   const bool tries_admission = !is_stored && queued_writes_.empty();
   if (tries_admission) attachment_.set_next_write_range(request.offset, request.length);
   if (tries_admission && attachment_.try_admit(true, size)) {
-    const Status status = submit_write(request, is_client_waiting, payload);
+    const Status status = submit_write(request, is_client_waiting, arrival_time_, payload);
     if (!status.ok()) refuse_request(request, status);
     return;
   }
@@ -402,7 +409,7 @@ void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
   queued_bytes_ += size;
   if (!permit) private_queued_bytes_ += size;
   queued_writes_.push_back({request, std::move(payload_buffer), std::move(permit), Buffer(),
-                            tries_admission, is_client_waiting});
+                            tries_admission, is_client_waiting, arrival_time_});
   if (is_stored) payload_puts_.spawn(store_payload(queued_writes_.back()));
   has_queued_write_.notify_all();
 }
@@ -425,8 +432,8 @@ Task<Status> NbdSession::submit_queued_writes() {
       status = co_await attachment_.admit(true, size);
     if (!ignores_requests_) {
       if (status.ok())
-        status =
-            submit_write(write.request, write.is_client_waiting, write.payload, *write.reference);
+        status = submit_write(write.request, write.is_client_waiting, write.arrival_time,
+                              write.payload, *write.reference);
       if (!status.ok()) refuse_request(write.request, status);
     }
     queued_bytes_ -= size;
@@ -437,7 +444,7 @@ Task<Status> NbdSession::submit_queued_writes() {
 }
 
 Status NbdSession::submit_write(const NbdRequestHeader& request, bool is_client_waiting,
-                                ByteSpan payload, ByteSpan reference) {
+                                MonotonicTime arrival_time, ByteSpan payload, ByteSpan reference) {
   const exports::WriteRequest write{
       .operation = get_operation(get_command(request)),
       .offset = request.offset,
@@ -448,7 +455,7 @@ Status NbdSession::submit_write(const NbdRequestHeader& request, bool is_client_
       .is_client_waiting = is_client_waiting};
   VARVE_ASSIGN_OR_RETURN(const SequenceNumber sequence, attachment_.submit_write(write));
   if (channel_ != nullptr) channel_->set_writes_wait(attachment_.do_writes_wait());
-  pending_writes_.push_back({request.cookie, sequence});
+  pending_writes_.push_back({request.cookie, sequence, arrival_time});
   has_pending_write_.notify_all();
   return {};
 }
@@ -467,6 +474,7 @@ Task<Status> NbdSession::acknowledge_writes() {
       } else {
         replies_.write_success(pending_writes_.front().cookie);
       }
+      attachment_.record_write_completion(pending_writes_.front().arrival_time);
       pending_writes_.pop_front();
     }
     has_finished_request_.notify_all();
@@ -479,6 +487,7 @@ bool NbdSession::try_serve_from_cache(const NbdRequestHeader& request) {
   std::optional<Buffer> bytes = attachment_.try_read_cached(request.offset, request.length);
   if (!bytes) return false;
   replies_.write_data(request.cookie, request.offset, {&*bytes, 1});
+  attachment_.record_read_completion(request.length, arrival_time_);
   return true;
 }
 
@@ -515,14 +524,18 @@ Task<NbdSession::ReplySpace> NbdSession::reserve_shared_space(uint64_t size) {
   co_return ReplySpace{size, co_await buffer_pool_.acquire_for_reply(*quota_, size)};
 }
 
-Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space) {
+Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space,
+                             MonotonicTime arrival_time) {
   uint64_t& reserved_bytes = space.permit ? shared_query_bytes_ : private_query_bytes_;
   reserved_bytes += space.size;
   Status status;
   if (get_command(request) == NbdCommand::read) {
     Result<BufferChain> data = co_await attachment_.read(request.offset, request.length);
     status = data.status();
-    if (data.ok()) replies_.write_data(request.cookie, request.offset, *data);
+    if (data.ok()) {
+      replies_.write_data(request.cookie, request.offset, *data);
+      attachment_.record_read_completion(request.length, arrival_time);
+    }
   } else if (get_command(request) == NbdCommand::block_status) {
     status = co_await handle_block_status(request);
   } else {

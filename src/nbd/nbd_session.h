@@ -32,6 +32,7 @@ class NbdSession final : private ChannelSink {
   struct PendingWrite {
     uint64_t cookie = 0;
     SequenceNumber sequence{};
+    MonotonicTime arrival_time;
   };
   struct QueuedWrite {
     NbdRequestHeader request;
@@ -40,6 +41,7 @@ class NbdSession final : private ChannelSink {
     std::optional<Buffer> reference;  // Empty while the payload is being put into the block store.
     bool has_tried_admission = false;
     bool is_client_waiting = false;
+    MonotonicTime arrival_time;
   };
   // A write whose payload is arriving on a channel.
   struct PartialWrite {
@@ -65,6 +67,7 @@ class NbdSession final : private ChannelSink {
   bool try_serve_without_disk(const NbdRequestHeader& request);
 
   Task<> report_progress_periodically();
+  void record_arrival() { arrival_time_ = Scheduler::get_current().get_iteration_start_time(); }
   bool has_too_many_requests() const;
   bool has_too_much_output() const;
   Task<Status> finish_outstanding_requests();
@@ -79,8 +82,8 @@ class NbdSession final : private ChannelSink {
   // payload_buffer is empty, or is an allocation of its own that holds payload.
   void start_write(const NbdRequestHeader& request, ByteSpan payload, Buffer payload_buffer,
                    std::optional<SharedBufferPool::Permit> permit);
-  Status submit_write(const NbdRequestHeader& request, bool is_client_waiting, ByteSpan payload,
-                      ByteSpan reference = {});
+  Status submit_write(const NbdRequestHeader& request, bool is_client_waiting,
+                      MonotonicTime arrival_time, ByteSpan payload, ByteSpan reference = {});
   Task<> store_payload(QueuedWrite& write);
   Task<Status> submit_queued_writes();
   Task<Status> acknowledge_writes();
@@ -89,7 +92,7 @@ class NbdSession final : private ChannelSink {
   std::optional<ReplySpace> try_reserve_private_space(uint64_t size) const;
   Task<ReplySpace> reserve_space(uint64_t size);
   Task<ReplySpace> reserve_shared_space(uint64_t size);
-  Task<> run_query(NbdRequestHeader request, ReplySpace space);
+  Task<> run_query(NbdRequestHeader request, ReplySpace space, MonotonicTime arrival_time);
   Task<> refresh_floor(NbdRequestHeader request);
   Task<Status> handle_block_status(const NbdRequestHeader& request);
   Task<Status> handle_cache(const NbdRequestHeader& request);
@@ -105,6 +108,7 @@ class NbdSession final : private ChannelSink {
   ReplyWriter replies_;
 
   FlushHistory flushes_;
+  MonotonicTime arrival_time_;  // Of the input that is being parsed.
   std::optional<PartialWrite> partial_write_;
   std::deque<QueuedWrite> queued_writes_;  // In the order received.
   uint64_t queued_bytes_ = 0;

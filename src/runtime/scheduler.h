@@ -79,6 +79,8 @@ class Scheduler {
   // the next.
   bool is_iteration_overdue() { return get_monotonic_time() - iteration_start_time_ > 200us; }
   uint64_t get_iteration_number() const { return iteration_number_; }
+  // Reads no clock, so statistics can use it for each request.
+  MonotonicTime get_iteration_start_time() const { return iteration_start_time_; }
 
  protected:
   // Runs expired timers and ready tasks until none is ready.

@@ -133,7 +133,7 @@ Task<Result<Plan>> plan_disk_update(const Call& call, const v1::UpdateDiskReques
   if (request.has_max_bytes_per_second())
     settings.set_max_bytes_per_second(request.max_bytes_per_second());
   if (request.has_new_labels()) {
-    VARVE_CO_ASSIGN_OR_RETURN(*settings.mutable_label_list(),
+    VARVE_CO_ASSIGN_OR_RETURN(*settings.mutable_label_change()->mutable_label_list(),
                               convert_labels(request.new_labels().labels()));
   }
   const bool changes_settings = settings.ByteSizeLong() > 0;
@@ -158,7 +158,7 @@ Task<Result<Plan>> plan_image_update(const Call& call, const v1::UpdateImageRequ
   admin::ChangeImage& image = *change.mutable_change_image();
   if (request.has_published()) image.set_is_published(request.published());
   if (request.has_new_labels()) {
-    VARVE_CO_ASSIGN_OR_RETURN(*image.mutable_label_list(),
+    VARVE_CO_ASSIGN_OR_RETURN(*image.mutable_label_change()->mutable_label_list(),
                               convert_labels(request.new_labels().labels()));
   }
   VARVE_CO_ASSIGN_OR_RETURN(*image.mutable_name(),

@@ -103,7 +103,8 @@ Task<Status> ClusterTarget::grow_disk(std::string name, uint64_t size_bytes) {
 Task<Status> ClusterTarget::set_tag(std::string name, RestoreTag tag) {
   admin::Change change;
   change.mutable_change_settings()->set_name(std::move(name));
-  *change.mutable_change_settings()->mutable_label_list() = make_labels({}, tag);
+  *change.mutable_change_settings()->mutable_label_change()->mutable_label_list() =
+      make_labels({}, tag);
   return apply_change(std::move(change));
 }
 

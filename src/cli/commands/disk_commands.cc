@@ -151,7 +151,7 @@ Task<Status> run_set(Session& session, const SetArguments& arguments) {
   admin::ChangeSettings& settings = *change.mutable_change_settings();
   settings.set_name(arguments.name);
   if (arguments.retention) settings.set_retention_ns(arguments.retention->count());
-  if (arguments.labels) *settings.mutable_label_list() = *arguments.labels;
+  if (arguments.labels) *settings.mutable_label_change()->mutable_label_list() = *arguments.labels;
   if (!arguments.backup.empty()) settings.set_is_excluded_from_backup(arguments.backup == "off");
   if (arguments.max_iops) settings.set_max_iops(*arguments.max_iops);
   if (arguments.max_bytes_per_second) {

@@ -69,7 +69,9 @@ class DiskAttachment final : public ReadingAttachment {
     RateLimiter& limiter = disk_.admission.rate_limiter;
     RateLimiter::Reservation reservation(limiter, payload_size);
     while (state_.close_reason.ok()) {
-      if (reservation.try_start(disk_.get_settings(), runtime.get_monotonic_time())) break;
+      const MonotonicTime now = runtime.get_monotonic_time();
+      if (reservation.try_start(disk_.get_settings(), now)) break;
+      disk_.latency.record_throttling(now, reservation.get_start_time());
       co_await disk_.changed.wait_until(reservation.get_start_time());
     }
     co_return state_.close_reason;
@@ -78,11 +80,12 @@ class DiskAttachment final : public ReadingAttachment {
   bool try_admit(bool is_write, uint64_t payload_size) override {
     disk_.load.record_request(stream_.context.runtime.get_monotonic_time(), is_write, payload_size);
     return !is_write || (disk_.accepts_writes() && !confirmation_.find_blocking_probe() &&
-                         !confirmation_.needs_probe() &&
+                         !confirmation_.needs_probe() && !history_restriction_.is_active() &&
                          stream_.admission.try_admit_write(disk_.admission, payload_size));
   }
 
   Task<Status> admit(bool is_write, uint64_t payload_size) override {
+    if (is_write && history_restriction_.is_active()) co_await wait_for_history_quota(payload_size);
     if (is_write) co_await stream_.admission.admit_write(disk_, payload_size);
     if (is_write) VARVE_CO_RETURN_IF_ERROR(co_await wait_until_writable());
     co_return state_.close_reason;
@@ -103,7 +106,8 @@ class DiskAttachment final : public ReadingAttachment {
       return false;
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
            stream_.context.runtime.get_monotonic_time() >= stream_.next_stored_write_time &&
-           !get_store().is_full() && !disk_.attachments.is_fenced(rank_);
+           !get_store().is_full() && !history_restriction_.refuses_writes &&
+           !disk_.attachments.is_fenced(rank_);
   }
 
   Task<Buffer> store_payload(Buffer payload) override {
@@ -132,6 +136,9 @@ class DiskAttachment final : public ReadingAttachment {
                                          ByteRange::from_length(request.offset, request.length))) {
       return absl::ResourceExhaustedError("the cluster is full");
     }
+    if (history_restriction_.refuses(request.operation))
+      return absl::ResourceExhaustedError(
+          "the disk exceeds its share of the project's history quota");
     state_.has_written = true;
     stream_.admission.charge_partial_blocks(disk_.admission,
                                             ByteRange::from_length(request.offset, request.length));
@@ -187,6 +194,22 @@ class DiskAttachment final : public ReadingAttachment {
     co_return get_floor();
   }
 
+  void record_read_completion(uint32_t length, MonotonicTime arrival_time) override {
+    static auto& histogram = get_latency_histogram(
+        "varve_read_latency_seconds", "Time from the arrival of a disk's read to its reply.");
+    const MonotonicTime now = stream_.context.runtime.get_iteration_start_time();
+    // A rate limit says nothing about the node's health.
+    if (!has_rate_limit()) histogram.Observe((now - arrival_time) / 1.0s);
+    disk_.latency.record_completion(/*is_write=*/false, arrival_time, now);
+    ++disk_.reads.request_count;
+    disk_.reads.byte_count += length;
+  }
+
+  void record_write_completion(MonotonicTime arrival_time) override {
+    disk_.latency.record_completion(/*is_write=*/true, arrival_time,
+                                    stream_.context.runtime.get_iteration_start_time());
+  }
+
   void detach() override {
     if (!state_.close_reason.ok()) return;
     state_.has_written = false;
@@ -214,6 +237,22 @@ class DiskAttachment final : public ReadingAttachment {
  private:
   const history::BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
   Status get_close_reason() const override { return state_.close_reason; }
+
+  // Each request delays the next one by its cost. A trim can add a block to the history too.
+  Task<> wait_for_history_quota(uint64_t payload_size) {
+    HistoryRestriction& restriction = history_restriction_;
+    while (state_.close_reason.ok() && restriction.is_active() &&
+           (payload_size == 0 || !restriction.refuses_writes)) {
+      const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
+      if (now >= restriction.next_write_time) {
+        restriction.next_write_time = now + Duration(1s) * std::max(payload_size, block_size) /
+                                                restriction.max_bytes_per_second;
+        break;
+      }
+      disk_.latency.record_throttling(now, restriction.next_write_time);
+      co_await disk_.changed.wait_until(restriction.next_write_time);
+    }
+  }
 
   Task<Status> wait_until_writable() {
     while (state_.close_reason.ok()) {
@@ -310,6 +349,7 @@ class DiskAttachment final : public ReadingAttachment {
   LocalDisk local_;
   StreamState& stream_ = local_.stream->get_state();
   OwnedDisk& disk_ = *local_.disk;
+  HistoryRestriction& history_restriction_ = disk_.admission.history_restriction;
   const SessionRank rank_{get_info().attachment_id, get_info().session_id};
   OpenSession state_;
   WriteClassifier classifier_;

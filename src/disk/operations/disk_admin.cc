@@ -91,7 +91,7 @@ Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change,
   if (change.retention) settings.set_retention_ns(change.retention->count());
   if (change.max_iops) settings.set_max_iops(*change.max_iops);
   if (change.max_bytes_per_second) settings.set_max_bytes_per_second(*change.max_bytes_per_second);
-  if (change.labels) *settings.mutable_label_list() = *change.labels;
+  if (change.labels) *settings.mutable_label_change() = *change.labels;
   if (change.is_excluded_from_backup)
     settings.set_is_excluded_from_backup(*change.is_excluded_from_backup);
   settings.set_refuses_shorter_retention(change.refuses_shorter_retention);

@@ -37,7 +37,7 @@ struct SettingsChange {
   std::optional<Duration> retention;
   std::optional<uint64_t> max_iops;
   std::optional<uint64_t> max_bytes_per_second;
-  std::optional<LabelList> labels = {};
+  std::optional<LabelChange> labels = {};
   bool refuses_shorter_retention = false;
   std::optional<bool> is_excluded_from_backup = {};
 };

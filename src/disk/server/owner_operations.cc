@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
+#include "disk/catalog/labels.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/compat/recorded_detachments.h"
 #include "disk/protocol/owner_protocol.h"
@@ -157,7 +158,8 @@ class OwnerOperation {
     DiskRecord record = disk_.record.value;
     DiskSettings& settings = *record.mutable_settings();
     if (request.has_retention_ns()) apply_retention(record, Duration(request.retention_ns()));
-    if (request.has_label_list()) *settings.mutable_label_list() = request.label_list();
+    if (request.has_label_change())
+      VARVE_CO_RETURN_IF_ERROR(apply_label_change(settings, request.label_change()));
     if (request.has_is_excluded_from_backup())
       settings.set_is_excluded_from_backup(request.is_excluded_from_backup());
     if (request.has_max_iops()) settings.set_max_iops(request.max_iops());

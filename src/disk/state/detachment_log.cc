@@ -88,6 +88,8 @@ void copy_owner_state(const StreamState& stream, const OwnedDisk& disk, DiskReco
   const HandshakeRefusal& last_refusal = disk.attachments.get_last_refusal();
   if (last_refusal.time_ns() != 0) *record.mutable_last_refusal() = last_refusal;
   *record.mutable_floor_leads() = disk.floor_leads;
+  record.set_read_count(disk.reads.request_count);
+  record.set_read_bytes(disk.reads.byte_count);
   update_recorded_detachments(record, disk.attachments.get_detachments(),
                               /*adds_detachments=*/!can_log_detachments(stream));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/state/history_restriction.h"
 #include "disk/state/rate_limiter.h"
 #include "runtime/semaphore.h"
 
@@ -8,6 +9,7 @@ namespace varve::disk {
 // The state that admission keeps for each disk.
 struct DiskAdmission {
   RateLimiter rate_limiter;
+  HistoryRestriction history_restriction;
   // Held by a read whose patches take more memory than the buffer space that it was charged.
   Semaphore fragmented_read_mutex{1};
   uint64_t in_flight_bytes = 0;        // Sequenced and not yet durable, as the Backlog counts them.

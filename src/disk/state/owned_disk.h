@@ -7,6 +7,7 @@
 #include "disk/state/attachment_table.h"
 #include "disk/state/disk_admission.h"
 #include "disk/state/fold_failure.h"
+#include "disk/state/latency_meter.h"
 #include "disk/state/load_meter.h"
 #include "disk/state/merge_state.h"
 #include "disk/state/recovered_payloads.h"
@@ -17,6 +18,11 @@
 namespace varve::disk {
 
 using FloorLeads = google::protobuf::RepeatedPtrField<FloorLead>;
+
+struct ReadTotals {
+  uint64_t request_count = 0;
+  uint64_t byte_count = 0;
+};
 
 // The valid transitions are serving <-> quiesced, and from either to closed, which is final.
 enum class DiskState : uint8_t {
@@ -86,6 +92,9 @@ class OwnedDisk {
   AttachmentTable attachments;
   DiskAdmission admission;
   LoadMeter load;
+  LatencyMeter latency;
+  const ReadTotals earlier_reads{record.value.read_count(), record.value.read_bytes()};
+  ReadTotals reads = earlier_reads;  // With those of this epoch. The record may lag behind them.
   MergeState merge;
   FoldFailure fold_failure;
   std::set<uint64_t> holding_cut_ids;  // Writes wait for the second passes of these cuts.
