@@ -16,6 +16,7 @@ Generated by `scripts/index-journal`.
 | [Drop lists](decisions/drop-lists.md) | 2027-01-10 | current |
 | [Durable offsets are recorded before each root](decisions/durable-offsets.md) | 2027-01-10 | current |
 | [Location hints, and larger caches](decisions/location-hints.md) | 2027-01-10 | current |
+| [An LZ4 encoder for blocks](decisions/lz4-encoder.md) | 2027-01-10 | current |
 | [No periodic work follows the number of packs](decisions/pack-list-in-ranges.md) | 2027-01-10 | current |
 | [Reading stripes](decisions/reading-stripes.md) | 2027-01-09 | current |
 | [One record of redundancy](decisions/redundancy-ledger.md) | 2027-01-10 | current |

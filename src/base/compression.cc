@@ -4,13 +4,19 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <numeric>
+
+#include "base/lz4_block_encoder.h"
 
 namespace varve {
 namespace {
 
 // Compression is used if it saves at least this fraction of the input.
 constexpr size_t min_saving_divisor = 8;
+static_assert(max_block_encoding_size == block_size - block_size / min_saving_divisor);
+
+std::atomic<bool> is_compression_portable = false;
 
 // Counts the distinct values among 256 sampled bytes. Random data has 162, with a standard
 // deviation of 5; data of which a fifth is constant has about 140.
@@ -26,13 +32,18 @@ bool is_probably_incompressible(ByteSpan bytes) {
       is_seen[std::to_integer<uint8_t>(value)] = 1;
     }
   }
-  return std::accumulate(is_seen.begin(), is_seen.end(), size_t{0}) >= min_distinct_count;
+  return std::accumulate(is_seen.begin(), is_seen.end(), uint16_t{0}) >= min_distinct_count;
 }
 
 }  // namespace
 
 ByteSpan try_compress_bytes(ByteSpan contents, std::string& scratch) {
   if (contents.size() < min_saving_divisor || is_probably_incompressible(contents)) return {};
+  if (contents.size() == block_size && !is_compression_portable && has_lz4_block_encoder()) {
+    scratch.resize(std::max<size_t>(scratch.size(), block_size));
+    const MutableByteSpan output = std::as_writable_bytes(std::span(scratch));
+    return output.first(encode_lz4_block(contents.first<block_size>(), output.first<block_size>()));
+  }
   const size_t max_size = contents.size() - contents.size() / min_saving_divisor;
   // With space for the worst case, LZ4 omits its output bound checks.
   scratch.resize(std::max<size_t>(scratch.size(), LZ4_COMPRESSBOUND(contents.size())));
@@ -48,5 +59,7 @@ bool decompress_bytes(ByteSpan encoding, MutableByteSpan destination) {
       static_cast<int>(encoding.size()), static_cast<int>(destination.size()));
   return std::cmp_equal(size, destination.size());
 }
+
+void use_portable_compression() { is_compression_portable = true; }
 
 }  // namespace varve

@@ -11,5 +11,7 @@ namespace varve {
 ByteSpan try_compress_bytes(ByteSpan contents, std::string& scratch);
 // Returns false unless encoding is valid and fills destination exactly.
 bool decompress_bytes(ByteSpan encoding, MutableByteSpan destination);
+// From now on, this process compresses only with liblz4, whose result is equal on all processors.
+void use_portable_compression();
 
 }  // namespace varve

@@ -1,6 +1,7 @@
 #include "simulator/simulator.h"
 
 #include "base/checksum.h"
+#include "base/compression.h"
 
 namespace varve::simulator {
 
@@ -10,7 +11,10 @@ Simulator::Simulator(uint64_t seed)
       network_(*this),
       etcd_(*this),
       driver_(add_host("driver").get_runtime()),
-      driver_scope_(driver_) {}
+      driver_scope_(driver_) {
+  // Compressed sizes affect the schedule, which must not depend on the processor.
+  use_portable_compression();
+}
 
 Simulator::~Simulator() {
   driver_.get_host().kill();
