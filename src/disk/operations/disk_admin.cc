@@ -69,6 +69,7 @@ Task<Result<SequenceNumber>> DiskAdmin::resize_disk(std::string name, uint64_t s
   VARVE_CO_RETURN_IF_ERROR(check_disk_size(size_bytes));
   VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
                             co_await find_writable_disk(context_.meta, name));
+  VARVE_CO_RETURN_IF_ERROR(co_await wait_for_folds_of_failed_owners(context_));
   OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
   request.mutable_resize()->set_size_bytes(size_bytes);
   meta::KeyValue reservation;

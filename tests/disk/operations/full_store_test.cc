@@ -256,32 +256,59 @@ TEST_F(FullStoreTest, LastWritesAreFoldedBeforeRestoresTakeTheirReserve) {
   EXPECT_OK(fold_disk("kept"));
 }
 
-// Node 0 fails with an unfolded write, and "large" is restored until the cluster refuses that.
-class FailedOwnerOfFullStore : public FullStoreCluster {
- public:
-  Status fold_after_restores() {
-    create_disks();
-    VARVE_RETURN_IF_ERROR(write_text(kept, "kept"));
-    VARVE_RETURN_IF_ERROR(run(start_node(0)));
-    VARVE_RETURN_IF_ERROR(attach(1, "large").status());
-    fill_devices(1536 * kibibyte);
-    const auto restore_disk = [&] {
-      return run_admin(get_admin().restore_in_place({"large", SequenceNumber{1}}, true)).status();
-    };
-    Status refusal;
-    while (refusal.ok()) refusal = restore_disk();
-    if (absl::IsResourceExhausted(refusal))
-      return absl::InternalError("restores have used up the reserve before the fold");
-    VARVE_RETURN_IF_ERROR(fold_disk("kept"));
-    EXPECT_THAT(refusal.message(), testing::HasSubstr("the last writes of 'kept'"));
-    VARVE_RETURN_IF_ERROR(check_contents(node_count - 1, "kept", "kept"));
-    return restore_disk();
-  }
-};
+// Runs a command that stores metadata. Each call has another index.
+using Command = std::function<Status(FullStoreCluster&, uint64_t index)>;
+
+// Node 0 fails with an unfolded write, and command is repeated until the cluster refuses it.
+Status fold_after_commands(const Command& command) {
+  FullStoreCluster cluster;
+  cluster.create_disks();
+  std::string text(48 * block_size, 0);
+  std::ranges::generate(text, std::mt19937(cluster.get_random().draw_word()));
+  VARVE_RETURN_IF_ERROR(cluster.write_text(cluster.kept, text));
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_node(0)));
+  VARVE_RETURN_IF_ERROR(cluster.attach(1, "large").status());
+  cluster.fill_devices(1536 * kibibyte);
+  Status refusal;
+  uint64_t index = 0;
+  while (refusal.ok()) refusal = command(cluster, index++);
+  VARVE_RETURN_IF_ERROR(cluster.fold_disk("kept"));
+  VARVE_RETURN_IF_ERROR(cluster.check_contents(DiskCluster::node_count - 1, "kept", text));
+  EXPECT_THAT(refusal.message(), testing::HasSubstr("the last writes of 'kept'"));
+  return command(cluster, index);
+}
+
+Status restore_disk(FullStoreCluster& cluster, uint64_t /*index*/) {
+  const DiskVersion version{"large", SequenceNumber{1}};
+  return cluster.run_admin(cluster.get_admin().restore_in_place(version, true)).status();
+}
 
 TEST(FoldReserveTest, LastWritesOfAFailedOwnerAreFoldedAfterRestoresHaveTakenTheirReserve) {
-  expect_rule_is_necessary("disk.restore_leaves_fold_reserve", "used up the reserve",
-                           [] { return FailedOwnerOfFullStore().fold_after_restores(); });
+  expect_rule_is_necessary("disk.restore_leaves_fold_reserve", "cannot fold",
+                           [] { return fold_after_commands(restore_disk); });
+}
+
+TEST(FoldReserveTest, ResizesLeaveIt) {
+  EXPECT_OK(fold_after_commands([](FullStoreCluster& cluster, uint64_t index) {
+    const uint64_t size_bytes = FullStoreCluster::large_size + (index + 1) * mebibyte;
+    return cluster.run_admin(cluster.get_admin().resize_disk("large", size_bytes)).status();
+  }));
+}
+
+TEST(FoldReserveTest, SnapshotsLeaveIt) {
+  EXPECT_OK(fold_after_commands([](FullStoreCluster& cluster, uint64_t index) {
+    return cluster
+        .run_admin(cluster.get_admin().create_snapshot({"large", {}}, fmt::format("s{}", index)))
+        .status();
+  }));
+}
+
+TEST(FoldReserveTest, ClonesLeaveIt) {
+  EXPECT_OK(fold_after_commands([](FullStoreCluster& cluster, uint64_t index) {
+    const NewDisk clone =
+        DiskCluster::make_new_disk(fmt::format("clone-{}", index), DiskVersion{"large", {}});
+    return cluster.run_admin(cluster.get_admin().create_disk(clone)).status();
+  }));
 }
 
 TEST_F(FullStoreTest, HistoryExpiresBesideAWriteThatCannotBeFolded) {
