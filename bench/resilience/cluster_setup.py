@@ -1,6 +1,7 @@
 """The options that the benchmarks share, and the temporary cluster that they describe."""
 
 import argparse
+import sys
 import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
@@ -8,6 +9,8 @@ from pathlib import Path
 
 from resilience.cluster import DEFAULT_BINARY, Cluster, run_gateway
 from resilience.secured_cluster import SecuredCluster
+
+MAX_PRINTED_STALL_COUNT = 30
 
 
 def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
@@ -33,6 +36,15 @@ def get_binaries(arguments: argparse.Namespace) -> dict[str, Path]:
     return {name: binary for name, binary in binaries.items() if binary}
 
 
+def print_stall_events(cluster: Cluster) -> None:
+    """The logs are deleted with the cluster, and these lines explain an outlier."""
+    lines = sorted(f"{line} log={path.name}" for path in cluster.directory.glob("logs/*.log")
+                   for line in path.read_text(errors="replace").splitlines()
+                   if "_stalled " in line)
+    for line in lines[:MAX_PRINTED_STALL_COUNT]:
+        print(line, file=sys.stderr)
+
+
 @contextmanager
 def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
                    binary: Path | None = None) -> Iterator[Cluster]:
@@ -46,6 +58,7 @@ def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
         cluster_type = SecuredCluster if arguments.tls else Cluster
         cluster = cluster_type(binary or arguments.binary, Path(directory),
                                ["--base-port", arguments.base_port, *up_arguments])
+        stack.callback(print_stall_events, cluster)
         stack.callback(cluster.stop_members)
         cluster.start_members()
         log_file = stack.enter_context((cluster.directory / "logs/gateway.log").open("wb"))

@@ -463,10 +463,18 @@ void GatewayRouter::ping_servers_and_update_metrics() {
   std::set<std::string> addresses;
   const MonotonicTime now = runtime_.get_monotonic_time();
   Duration longest_stall{};
+  nbd::RemoteServer* stalled_server = nullptr;
   for (const AttachmentRoute& route : routes_) {
     if (route.server != nullptr) addresses.insert(route.server->get_address());
-    if (route.has_pending_requests)
-      longest_stall = std::max(longest_stall, now - route.last_progress_time);
+    if (route.has_pending_requests && now - route.last_progress_time > longest_stall) {
+      longest_stall = now - route.last_progress_time;
+      stalled_server = route.server;
+    }
+  }
+  if (longest_stall >= 1s && stalled_server != nullptr) {
+    spdlog::warn("event=disk_stalled address={} duration_ms={} unresponsive_ms={}",
+                 stalled_server->get_address(), longest_stall / 1ms,
+                 stalled_server->get_unresponsive_duration() / 1ms);
   }
   metrics_.attachment_count.Set(static_cast<double>(routes_.size()));
   metrics_.server_count.Set(static_cast<double>(addresses.size()));

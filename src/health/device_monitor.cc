@@ -9,6 +9,7 @@ namespace varve::health {
 namespace {
 
 constexpr Duration probe_interval = 1s;
+constexpr Duration min_logged_latency = 500ms;
 constexpr size_t probe_size = Buffer::direct_io_alignment;
 
 void record_error(DeviceReport& report, const Status& status) {
@@ -55,7 +56,12 @@ Task<> DeviceMonitor::probe_periodically(DeviceReport& report) {
       report.set_pending_ns(report.pending_ns() + probe_interval.count());
     }
     report.set_pending_ns(0);
-    latencies[probe_count % latencies.size()] = runtime_.get_monotonic_time() - start_time;
+    const Duration latency = runtime_.get_monotonic_time() - start_time;
+    if (latency >= min_logged_latency) {
+      spdlog::warn("event=device_stalled directory={} duration_ms={}", report.directory(),
+                   latency / 1ms);
+    }
+    latencies[probe_count % latencies.size()] = latency;
     report.set_latency_ns(std::ranges::min(latencies).count());
     // The roles report a full device.
     if (status->ok() || absl::IsResourceExhausted(*status)) {

@@ -1,7 +1,9 @@
 #include "runtime/uring_runtime.h"
 
 #include <sched.h>
+#include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 
 #include <random>
@@ -15,11 +17,20 @@ namespace {
 
 // The kernel's timeout runs on CLOCK_MONOTONIC, which stops while the host is suspended.
 constexpr Duration max_sleep_duration = 10s;
+constexpr Duration min_logged_stall = 500ms;
 
 Duration read_clock(clockid_t clock) {
   timespec time{};
   ::clock_gettime(clock, &time);
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+// A loop starts late if its process or machine was paused, or had no processor.
+void log_stall(Duration start_delay, Duration run_duration) {
+  std::array<char, 16> name{};
+  ::prctl(PR_GET_NAME, name.data());
+  spdlog::warn("event=loop_stalled thread={} start_delay_ms={} run_ms={}", name.data(),
+               std::max(start_delay, Duration::zero()) / 1ms, run_duration / 1ms);
 }
 
 void raise_open_file_limit() {
@@ -120,11 +131,16 @@ Result<std::unique_ptr<Listener>> UringRuntime::listen(std::string address) {
 void UringRuntime::run_until_complete(Task<> task) {
   TaskGroup root;
   root.spawn(std::move(task));
-  while (!root.empty()) {
+  for (MonotonicTime end_time = get_monotonic_time(); !root.empty();) {
+    const MonotonicTime due_time = std::max(get_next_iteration_time(), end_time);
     wait_for_events();
+    const MonotonicTime start_time = get_monotonic_time();
     const std::lock_guard lock(iteration_mutex_);
     run_posted_callbacks();
     run_iteration();
+    end_time = get_monotonic_time();
+    if (end_time - std::min(due_time, start_time) >= min_logged_stall)
+      log_stall(start_time - due_time, end_time - start_time);
   }
 }
 

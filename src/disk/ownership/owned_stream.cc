@@ -14,10 +14,14 @@ namespace varve::disk {
 namespace {
 
 constexpr Duration lease_poll_interval = 20ms;
+constexpr Duration min_logged_stall = 1s;
 
 bool can_drop_fenced_streams(const StreamState& stream, const OwnedDisk& disk) {
+  const SequenceNumber stored_sequence = get_stored_sequence(disk.record.value);
   return !disk.record.value.fenced_streams().empty() &&
-         disk.recovered.get_last_sequence() <= get_stored_sequence(disk.record.value) &&
+         disk.recovered.get_last_sequence() <= stored_sequence &&
+         disk.fold_failure.copy.last_sequence <=
+             std::max(disk.unfolded.get_folded_sequence(), stored_sequence) &&
          are_detachments_durable(stream, disk);
 }
 
@@ -254,7 +258,10 @@ Task<> OwnedStream::maintain_records() {
   for (MonotonicTime deadline = state_.context.get_deadline(period); !is_fenced();) {
     co_await record_may_be_outdated_.wait_until(deadline);
     const bool is_periodic = state_.context.runtime.get_monotonic_time() >= deadline;
-    if (is_periodic) deadline = state_.context.get_deadline(period);
+    if (is_periodic) {
+      deadline = state_.context.get_deadline(period);
+      log_stall(state_);
+    }
     std::vector<std::shared_ptr<OwnedDisk>> unrelease_or_update_disks;
     for (const auto& [disk_id, disk] : state_.disks) {
       if (disk->is_closed()) continue;

@@ -63,6 +63,8 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
 }
 
 Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) {
+  if (waiting_count_++ == 0) progress_time_ = context_.runtime.get_monotonic_time();
+  const absl::Cleanup end_wait = [this] { --waiting_count_; };
   while (context_.store.awaits_nodes_with_space() && !disk.is_closed()) {
     co_await sleep_for(space_poll_interval);
   }
@@ -90,6 +92,7 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
     }
   }
   std::move(refund_cost).Cancel();
+  progress_time_ = context_.runtime.get_monotonic_time();
   reserve_clock_ += subtract_saturating(start_tag, std::exchange(virtual_time_, start_tag));
   record_admission(cost);
   // The wait pays off no debt, or pacing would make every disk look like one within its guarantee.

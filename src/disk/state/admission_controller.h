@@ -51,6 +51,11 @@ class AdmissionController {
   // One fold takes at most about this much, so that memory is freed at short intervals.
   uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
   bool is_congested() const;
+  // How long writes have waited in admit_write without one of them being admitted.
+  Duration get_stall_duration() const {
+    return waiting_count_ == 0 ? Duration::zero()
+                               : context_.runtime.get_monotonic_time() - progress_time_;
+  }
   // True if more entries are unfolded than one fold takes.
   bool is_lagging() const {
     return backlog_.get_total_bytes() + recovered_bytes_ > get_max_fold_bytes();
@@ -98,6 +103,8 @@ class AdmissionController {
   const log::StreamWriter& writer_;
   const Backlog& backlog_;
   std::multimap<uint64_t, Condition*> waiters_;  // By start tag.
+  size_t waiting_count_ = 0;                     // Of calls of admit_write.
+  MonotonicTime progress_time_;
   Condition may_trims_proceed_;
   uint64_t virtual_time_ = 0;
   uint64_t used_reserve_bytes_ = 0;
