@@ -45,6 +45,12 @@ std::optional<std::string> find_dominant_domain(const meta::NodeContext& context
   return std::nullopt;
 }
 
+bool has_two_available_domains(const meta::NodeContext& context) {
+  return std::ranges::all_of(context.membership.get_nodes(), [&](const auto& entry) {
+    return !list_available_nodes_outside(context, entry.second.failure_domain()).empty();
+  });
+}
+
 bool can_spread_members(const meta::NodeContext& context, std::span<const NodeId> members) {
   const std::optional<std::string> domain = find_dominant_domain(context, members);
   if (!domain) return false;

@@ -18,6 +18,9 @@ bool is_in_domain(const meta::NodeContext& context, NodeId node_id, const std::s
 std::optional<std::string> find_dominant_domain(const meta::NodeContext& context,
                                                 std::span<const NodeId> nodes);
 
+// True if the available log nodes are in two or more domains.
+bool has_two_available_domains(const meta::NodeContext& context);
+
 // True if members have a dominant domain, and an available log node in place of one of its members
 // would spread them more evenly.
 bool can_spread_members(const meta::NodeContext& context, std::span<const NodeId> members);

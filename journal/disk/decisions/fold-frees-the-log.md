@@ -13,13 +13,16 @@ and had its own repair and its own check of failure domains. Restores could also
 
 Listing the referenced blocks as roots was rejected: up to 500,000 hashes would enter the cycle's record in etcd.
 
-**The reserve.** On a full cluster a restore, a new disk or a snapshot waits while any record names a fenced stream or an owner that does not respond. After 15 s it is refused, with the name of that disk.
+**Before cluster version 3** an older owner could not load stored entries, so `disk/fold/compat` still copies them to a stream. The first version deleted that copy.
+One disk with a lost block then stopped the other disks of its stream during an upgrade, which the previous release would have served. The first fold at version 3 replaces the copy.
+
+**The reserve.** On a full cluster a restore, a resize, a new disk or a snapshot waits while any record names a fenced stream or an owner that does not respond. After 15 s it is refused, with the name of that disk. A replay is refused on a full cluster anyway.
 A lower threshold for folds would instead refuse every restore once trims had filled the cluster.
 
-Without the wait, the test's restores use up the reserve, but its one block is still folded afterwards. Three nodes then had more free space than the others, for an unknown reason.
-So the test asserts that the reserve is left, and that the fold succeeds.
+The former test took the reserve with raw puts, which no command can send. `FoldReserveTest` repeats each real command until it is refused, and then requires the fold.
+Its first version left one block unfolded, which still fitted without the wait. With 48 blocks, the fold fails without it.
 
 **Cost.** On a full cluster those commands read the catalog and probe the owners. A takeover loads stored entries whole, and holds them twice for a moment. Not measured.
 
-**Limits.** Until cluster version 3, a skipped disk's entries in the owner's own log stop that stream's folds. So they do while the store has no space for them.
-If the stored entries are themselves lost, their disk cannot be opened and collection is suspended, until the disk is purged. Resizes and replays do not wait for a failed owner's writes.
+**Limits.** While the store has no space for a skipped disk's entries, they stop their stream's folds.
+If the stored entries are themselves lost, their disk cannot be opened and collection is suspended, until the disk is purged. Trims and checkpoints of running owners do not wait for a failed owner's writes.

@@ -1,1 +1,1 @@
-varve_add_library(varve_disk_state)
+varve_add_library(varve_disk_fold_compat)

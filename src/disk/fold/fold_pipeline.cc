@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/retention_holds.h"
+#include "disk/fold/compat/entry_copy.h"
 #include "disk/fold/skipped_disks.h"
 #include "disk/fold/stored_payload.h"
 #include "disk/fold/striped_payload.h"
@@ -112,6 +113,11 @@ void FoldPipeline::add_to_status(DiskServerStatus& status) const {
   for (const auto& [disk_id, disk] : stream_.disks) {
     if (disk->is_closed()) continue;
     add_error(disk->fold_failure.error, now - disk->fold_failure.first_time);
+    if (has_single_domain_copy(stream_.context, *disk)) {
+      status.wait_reasons.push_back(
+          fmt::format("the unfolded writes of disk '{}' may be in one failure domain",
+                      disk->record.value.name()));
+    }
   }
   if (progress_time_ && now - *progress_time_ >= stall_duration) {
     status.wait_reasons.push_back(

@@ -1,6 +1,7 @@
 #include "disk/fold/skipped_disks.h"
 
 #include "disk/catalog/disk_point.h"
+#include "disk/fold/compat/entry_copy.h"
 #include "disk/fold/stored_entries.h"
 
 namespace varve::disk {
@@ -47,12 +48,17 @@ Task<Status> select_skipped_disks(StreamState& stream, bool may_retry) {
       (*next_disk)->fold_failure.retry_time <= stream.context.runtime.get_monotonic_time()) {
     (*next_disk)->fold_failure.is_skipped = false;
   }
-  // Until the upgrade is complete, check_skipped_entries keeps the entries in the log.
-  if (!stream.context.membership.has_version(meta::ClusterVersion::v3)) co_return Status();
   for (const std::shared_ptr<OwnedDisk>& disk : disks) {
     const SequenceNumber safe_sequence =
         std::max(disk->unfolded.get_folded_sequence(), get_stored_sequence(disk->record.value));
     if (!is_skipped(*disk) || disk->unfolded.get_visible_sequence() <= safe_sequence) continue;
+    if (!stream.context.membership.has_version(meta::ClusterVersion::v3)) {
+      const MarkReferences mark_references = [&](GcEpoch gc_epoch) {
+        return mark_unfolded_references(stream, *disk, gc_epoch);
+      };
+      VARVE_CO_RETURN_IF_ERROR(co_await update_entry_copy(stream, disk, mark_references));
+      continue;
+    }
     if (const Status status = co_await store_unfolded_entries(stream, disk); !status.ok()) {
       // Only a fold of the disk itself may fit, or the objects that it needs may have returned.
       if (absl::IsResourceExhausted(status)) {
@@ -69,8 +75,9 @@ Task<Status> select_skipped_disks(StreamState& stream, bool may_retry) {
 Status check_skipped_entries(const FoldCut& cut) {
   for (const auto& [disk_id, disk_cut] : cut.disks) {
     const OwnedDisk& disk = *disk_cut.disk;
-    if (is_skipped(disk) && disk_cut.last_sequence > get_stored_sequence(disk.record.value))
-      return disk.fold_failure.error;
+    const SequenceNumber safe_sequence =
+        std::max(get_stored_sequence(disk.record.value), disk.fold_failure.copy.last_sequence);
+    if (is_skipped(disk) && disk_cut.last_sequence > safe_sequence) return disk.fold_failure.error;
   }
   return {};
 }

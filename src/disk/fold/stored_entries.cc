@@ -63,8 +63,8 @@ Task<Status> write_entries(OwnedDisk& disk, SequenceNumber last_sequence,
   co_return co_await writer.prepare_publication();
 }
 
-// A running cycle has listed its roots without the stored entries, and the log may drop them before
-// that cycle has marked it.
+}  // namespace
+
 Task<Status> mark_unfolded_references(StreamState& stream, const OwnedDisk& disk,
                                       GcEpoch gc_epoch) {
   std::vector<UnfoldedEntry> references;
@@ -74,8 +74,6 @@ Task<Status> mark_unfolded_references(StreamState& stream, const OwnedDisk& disk
   stream.share_stripes();
   return mark_references(stream.context.store, std::move(references), gc_epoch);
 }
-
-}  // namespace
 
 Task<Status> store_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDisk> disk) {
   // An operation may be waiting for a fold, so waiting for it here could last until its timeout.

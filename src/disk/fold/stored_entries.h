@@ -10,6 +10,10 @@ inline SequenceNumber get_stored_sequence(const DiskRecord& record) {
   return SequenceNumber{record.stored_entries().last_sequence()};
 }
 
+// A running cycle has listed its roots before the entries of disk leave the log, which may drop
+// them before that cycle has marked it.
+Task<Status> mark_unfolded_references(StreamState& stream, const OwnedDisk& disk, GcEpoch gc_epoch);
+
 // Adds the durable unfolded entries of disk to the stored_entries of its record. Preconditions: no
 // fold is running, and the cluster has version 3. kAborted while an operation runs on the disk.
 Task<Status> store_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDisk> disk);

@@ -77,6 +77,18 @@ DiskRecord make_unowned_record(const OwnedDisk& disk, DiskRecord record) {
   return record;
 }
 
+void log_stall(const StreamState& stream) {
+  Duration duration = stream.writer->get_stall_duration();
+  const char* cause = stream.writer->awaits_second_domain() ? "second_domain" : "log_quorum";
+  if (duration < min_logged_stall) {
+    duration = stream.admission.get_stall_duration();
+    cause = stream.context.store.awaits_nodes_with_space() ? "store_space" : "fold";
+  }
+  if (duration < min_logged_stall) return;
+  spdlog::warn("event=writes_stalled stream_id={} cause={} duration_ms={} unfolded_bytes={}",
+               stream.writer->get_id(), cause, duration / 1ms, stream.backlog.get_total_bytes());
+}
+
 }  // namespace
 
 OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWriter> writer)

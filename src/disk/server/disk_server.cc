@@ -452,7 +452,8 @@ Task<Result<PinnedVersion>> DiskServer::pin_version(DiskRecord record, DiskPoint
 ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   ProbeResponse response;
   const std::shared_ptr<OwnedStream> stream = streams_.find_stream();
-  if (stream == nullptr || stream->get_id() != StreamId{request.stream_id()}) return response;
+  if (stream == nullptr || !stream->get_state().writes_stream(StreamId{request.stream_id()}))
+    return response;
   response.set_is_stream_alive(true);
   response.set_stall_ns(stream->get_state().writer->get_stall_duration().count());
   response.set_lacks_etcd(context_.meta.lacks_etcd());

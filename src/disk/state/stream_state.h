@@ -16,6 +16,10 @@ struct StreamState {
 
   void advance_gc_epoch(GcEpoch epoch) { gc_epoch = std::max(gc_epoch.value_or(epoch), epoch); }
 
+  bool writes_stream(StreamId id) const {
+    return id == writer->get_id() || (id != StreamId{} && id == copy_stream_id);
+  }
+
   // While the result exists, each collection cycle keeps the objects that it has stored.
   std::shared_ptr<store::ObjectWriter> create_object_writer(GcEpoch epoch) {
     std::erase_if(object_writers, [](const auto& pointer) { return pointer.expired(); });
@@ -42,6 +46,8 @@ struct StreamState {
   // Of the folds and merges that are not published, and the last cycle that has retained them.
   std::vector<std::weak_ptr<store::ObjectWriter>> object_writers;
   GcEpoch retained_epoch{};
+  // Of the stream that update_entry_copy is writing, which is no orphan.
+  StreamId copy_stream_id{};
   std::map<DiskId, std::shared_ptr<OwnedDisk>> disks;
   std::map<DiskId, std::weak_ptr<SnapshotRateLimiter>> snapshot_rate_limiters;
   Backlog backlog;
