@@ -28,3 +28,4 @@ The linked entry says what happens without the rule. A row without a rule contin
 | Absence counts only from a node that cannot have forgotten. | `log.absence_needs_start_count` | `log`: `InfersNoAbsenceFromRestartedNode` | [log](decisions/log.md) |
 | | `log.record_loss` | `log`: `RecordsLoss` | [log](decisions/log.md) |
 | | `log.later_frame_proves_damage` | `log`: `TreatsBadFrameBeforeValidOneAsDamage` | [log](decisions/log.md) |
+| A recovery waits for a log whose device is left out, until `lost_after`. | `control.failed_log_is_lost_after_timeout` | `sim`: `ShortFailureOfTwoLogDevicesBesideOneRollbackLosesNoWrite` | [devices-as-members](../node/decisions/devices-as-members.md) |

@@ -37,3 +37,4 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A response to a small probe does not prevent a takeover. | `disk.takeover_checks_services` | `sim`: `TakeoverAfterDroppedLargePacketsNeedsNoController` | [blocked-services](../control/decisions/blocked-services.md) |
 | The cluster version waits for an older node that registers after its check. | `control.version_waits_for_late_node` | `control`: `WaitsForAnOlderNodeThatRegistersAfterItsCheck` | [cluster-version](decisions/cluster-version.md) |
 | A former controller commits no migration. | `control.migration_is_guarded` | `control`: `FormerControllerCommitsNoMigration` | [cluster-version](decisions/cluster-version.md) |
+| A node without the device of its journal counts as missing in a recovery. | `meta.excluded_journal_counts_as_missing` | `sim`: `RecoveryOfEtcdWaitsForJournalsOnLeftOutDevices` | [devices-as-members](../node/decisions/devices-as-members.md) |

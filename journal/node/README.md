@@ -2,6 +2,14 @@
 
 Generated by `scripts/index-journal`.
 
+- [Safety rules: node](safety-rules.md)
+
+## Decisions
+
+| entry | date | status |
+|---|---|---|
+| [Devices are members of their node](decisions/devices-as-members.md) | 2027-01-10 | current |
+
 ## Bugs
 
 | entry | date | status |

@@ -84,3 +84,5 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `store.repair_leaves_client_space` | `store_cluster`: `RepairThatDoesNotFitLeavesSpaceForClients` | [repair-fills-the-cluster](bugs/repair-fills-the-cluster.md) |
 | An object on lost nodes is not reported as missing. | `store.absence_needs_every_node` | `store_cluster`: `GetWaitsForThreeLostOwners` | |
 | An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
+| The packs of all devices of a node have distinct ids. | `store.pack_ids_are_reserved` | `store_cluster`: `PacksOfANodeWithoutEtcdStayWithinItsReservation` | [devices-as-members](../node/decisions/devices-as-members.md) |
+| | `store.changed_devices_skip_reserved_ids` | `store_cluster`: `KeepsObjectsOfDevicesThatWereUsedWithoutEachOther` | [devices-as-members](../node/decisions/devices-as-members.md) |

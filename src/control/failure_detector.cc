@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "control/node_lifecycle.h"
+#include "health/device_monitor.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -50,15 +51,31 @@ meta::NodeState FailureDetector::decide_state(meta::NodeState recorded_state,
   return recorded_state;
 }
 
+Task<> FailureDetector::record_log_state(NodeId id, Duration fault_duration) {
+  const meta::NodeRecord* node = context_.membership.find_node(id);
+  if (node == nullptr) co_return;
+  // A recovery that does not wait for this log trusts the other members, which may be rolled back.
+  const bool has_timed_out = fault_duration >= options_.lost_after ||
+                             !is_rule_enforced("control.failed_log_is_lost_after_timeout");
+  const bool is_lost = fault_duration > Duration::zero() && (has_timed_out || node->is_log_lost());
+  if (is_lost == node->is_log_lost()) co_return;
+  const Status status = co_await set_log_lost(context_.meta, id, is_lost);
+  spdlog::info("event=log_state node_id={} is_lost={} result=\"{}\"", id, is_lost, status);
+}
+
 Task<> FailureDetector::detect_failures() {
   std::map<NodeId, Duration> unresponsive_durations;
+  std::map<NodeId, Duration> log_fault_durations;
+  std::map<NodeId, bool> has_log_faults;  // By each node that has responded in this round.
   SlowNodeDetector slow_nodes(context_);
   ServiceMonitor& services = slow_nodes.get_service_monitor();
   const auto exchange_health = [&](NodeId id) -> Task<bool> {
     const auto report = co_await slow_nodes.exchange_with_node(id, options_.ping_timeout);
     if (!report.ok()) co_return false;
+    has_log_faults[id] = std::ranges::any_of(report->devices(), health::is_failed_log_device);
     for (const health::DeviceReport& device : report->devices()) {
       if (Duration(device.pending_ns()) < options_.lost_after) continue;
+      if (device.has_log() && !device.has_store()) continue;
       unresponsive_durations[id] = options_.lost_after;
       co_return false;
     }
@@ -73,6 +90,11 @@ Task<> FailureDetector::detect_failures() {
     // A longer round means that this process was paused.
     const Duration round_duration = std::min(context_.runtime.get_monotonic_time() - start_time,
                                              options_.ping_interval + options_.ping_timeout);
+    for (const auto& [id, has_log_fault] : std::exchange(has_log_faults, {})) {
+      Duration& duration = log_fault_durations[id];
+      duration = has_log_fault ? duration + round_duration : Duration::zero();
+      co_await record_log_state(id, duration);
+    }
     // Without this, a controller that is cut off from the nodes would declare all of them lost.
     const bool counts_unresponsiveness =
         is_majority(responses) || !is_rule_enforced("control.count_unresponsiveness_with_majority");

@@ -15,7 +15,8 @@ struct FailureDetectorOptions {
 };
 
 // Exchanges health reports with all nodes, and records them as up, down or lost. A node is also
-// lost once one of its devices has been stalled, or one of its services blocked, for lost_after.
+// lost once a device of its store has been stalled, or one of its services blocked, for lost_after.
+// Its log alone is lost once the log's device has not worked for lost_after.
 // One that only this node cannot reach is down, but not lost. Invariants: unresponsiveness counts
 // only while this node runs and reaches a majority of the nodes that are not lost, so neither its
 // own pause nor its own isolation makes another node lost. Thread: the control loop.
@@ -36,6 +37,8 @@ class FailureDetector {
   bool is_majority(const Responses& responses) const;
   meta::NodeState decide_state(meta::NodeState recorded_state,
                                Duration unresponsive_duration) const;
+  // fault_duration is zero if the device of the node's log works.
+  Task<> record_log_state(NodeId id, Duration fault_duration);
 
   meta::NodeContext context_;
   FailureDetectorOptions options_;

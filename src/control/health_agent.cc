@@ -19,8 +19,12 @@ constexpr Duration comparison_period = 300ms;
 }  // namespace
 
 HealthAgent::HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
-                         const std::vector<health::Device>& devices, LoopProbe probe_loop)
-    : context_(context), devices_(context.runtime, devices), probe_loop_(std::move(probe_loop)) {
+                         const std::vector<health::Device>& devices,
+                         std::vector<health::ExcludedDevice> excluded_devices, LoopProbe probe_loop)
+    : context_(context),
+      devices_(context.runtime, devices),
+      excluded_devices_(std::move(excluded_devices)),
+      probe_loop_(std::move(probe_loop)) {
   server.register_message_handler<health::ServiceProbeRequest>(
       meta::probe_services_method, std::bind_front(&HealthAgent::handle_service_probe, this));
   server.register_message_handler<health::ExchangeRequest>(
@@ -31,6 +35,8 @@ HealthAgent::HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
 
 std::vector<std::string> HealthAgent::list_faults() const {
   std::vector<std::string> faults;
+  faults.reserve(excluded_devices_.size());
+  for (const health::ExcludedDevice& device : excluded_devices_) faults.push_back(device.fault);
   const meta::NodeRecord* const node = context_.membership.find_node(context_.node_id);
   if (context_.health.is_slow(context_.node_id) && !blocked_services_.empty() && node != nullptr) {
     std::vector<std::string> ports;
@@ -66,9 +72,15 @@ bool HealthAgent::are_devices_working() const {
 }
 
 bool HealthAgent::is_log_device_working() const {
-  return std::ranges::all_of(devices_.get_reports(), [](const health::DeviceReport& device) {
-    return !device.has_log() || health::is_device_working(device);
-  });
+  return find_excluded_log_device() == nullptr &&
+         std::ranges::none_of(devices_.get_reports(), health::is_failed_log_device);
+}
+
+const health::ExcludedDevice* HealthAgent::find_excluded_log_device() const {
+  for (const health::ExcludedDevice& excluded : excluded_devices_) {
+    if (excluded.device.has_log) return &excluded;
+  }
+  return nullptr;
 }
 
 Status HealthAgent::get_probe_error() const {
@@ -80,11 +92,14 @@ Status HealthAgent::get_probe_error() const {
 
 bool HealthAgent::can_restart_node() const {
   const auto& reports = devices_.get_reports();
-  if (reports.empty() || health::is_device_stalled(reports.front())) return false;
+  // A process cannot end while the kernel holds one of its writes.
+  const auto blocks_restart = [&](const health::DeviceReport& device) {
+    return health::is_device_stalled(device) && (device.has_log() || &device == &reports.front());
+  };
   const auto is_usable = [&](const health::DeviceReport& device) {
     return health::is_device_working(device) && (device.has_store() || &device == &reports.front());
   };
-  return std::ranges::any_of(reports, is_usable) && is_log_device_working();
+  return std::ranges::none_of(reports, blocks_restart) && std::ranges::any_of(reports, is_usable);
 }
 
 Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(
@@ -101,6 +116,13 @@ Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(
   }
   auto response = health::encode_observations(context_.health.take_observations());
   response.mutable_devices()->Add(devices_.get_reports().begin(), devices_.get_reports().end());
+  // Only the log is impaired: the store works without that device.
+  if (const health::ExcludedDevice* const excluded = find_excluded_log_device()) {
+    health::DeviceReport& report = *response.add_devices();
+    report.set_directory(excluded->device.directory);
+    report.set_has_log(true);
+    report.set_error(excluded->fault);
+  }
   co_return response;
 }
 

@@ -16,17 +16,20 @@ class HealthAgent {
   using LoopProbe = std::function<Task<Status>(health::Service)>;
 
   HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
-              const std::vector<health::Device>& devices, LoopProbe probe_loop);
+              const std::vector<health::Device>& devices,
+              std::vector<health::ExcludedDevice> excluded_devices, LoopProbe probe_loop);
 
-  // Describes what is slow, stalled or failed on this node.
+  // Describes what is slow, stalled, failed or left out on this node.
   std::vector<std::string> list_faults() const;
-  bool are_devices_working() const;
+  bool are_devices_working() const;  // Of those in use.
   bool is_log_device_working() const;
   Status get_probe_error() const;
-  // A node starts without any failed device but that of its log, as long as another works.
+  // A node starts without any failed device, as long as another works.
   bool can_restart_node() const;
 
  private:
+  // Returns null unless the node has started without the device of its log.
+  const health::ExcludedDevice* find_excluded_log_device() const;
   Task<Result<health::ExchangeResponse>> handle_exchange(health::ExchangeRequest request);
   Task<Result<health::CompareResponse>> handle_comparison(health::CompareRequest request);
   Task<Result<health::ServiceProbeResponse>> handle_service_probe(
@@ -38,6 +41,7 @@ class HealthAgent {
 
   meta::NodeContext context_;
   health::DeviceMonitor devices_;
+  const std::vector<health::ExcludedDevice> excluded_devices_;
   LoopProbe probe_loop_;
   health::ServiceSet blocked_services_;  // Of this node, in the last verdict.
   // The median latency of the cluster's devices, by each directory of this node that is slow.

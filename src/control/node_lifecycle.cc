@@ -52,9 +52,11 @@ Status check_remaining_nodes(const meta::Membership& membership,
     const auto remaining_count =
         std::ranges::count_if(membership.get_nodes(), [&](const auto& entry) {
           const meta::NodeRecord& node = entry.second;
+          const bool is_lost =
+              node.state() == meta::NODE_STATE_LOST ||
+              (role.get_address == &meta::NodeRecord::log_address && node.is_log_lost());
           return node.id() != leaving_node.id() && has_role(node) && !node.is_removed() &&
-                 !node.is_draining() &&
-                 (counts_lost_nodes || node.state() != meta::NODE_STATE_LOST);
+                 !node.is_draining() && (counts_lost_nodes || !is_lost);
         });
     if (has_role(leaving_node) && remaining_count < role.node_count) {
       return make_error(StatusCode::kFailedPrecondition,
@@ -119,6 +121,16 @@ Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState st
   };
   co_return (
       co_await meta::update_message<meta::NodeRecord>(meta, {}, meta::get_node_key(id), set_state))
+      .status();
+}
+
+Task<Status> set_log_lost(meta::MetaStore& meta, NodeId id, bool is_lost) {
+  const auto set_flag = [&](meta::Versioned<meta::NodeRecord>& node) {
+    node.value.set_is_log_lost(is_lost);
+    return node.exists() ? Status() : make_unknown_node_error(id);
+  };
+  co_return (
+      co_await meta::update_message<meta::NodeRecord>(meta, {}, meta::get_node_key(id), set_flag))
       .status();
 }
 

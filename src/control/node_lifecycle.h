@@ -14,6 +14,7 @@ namespace varve::control {
 Task<Status> register_node(meta::MetaStore& meta, meta::NodeRecord record);
 // Has no effect on a removed node.
 Task<Status> set_node_state(meta::MetaStore& meta, NodeId id, meta::NodeState state);
+Task<Status> set_log_lost(meta::MetaStore& meta, NodeId id, bool is_lost);
 // These two refuse to leave fewer than three log or store nodes, or no server, in service. They
 // are serialized, and check_redundancy, if set, sees the earlier ones in context.membership.
 Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining,

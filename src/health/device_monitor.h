@@ -18,12 +18,22 @@ struct Device {
   bool has_store = false;
 };
 
+// A configured device that the node has started without.
+struct ExcludedDevice {
+  Device device;
+  std::string fault;  // A sentence that names the directory, the cause and the remedy.
+};
+
 inline bool is_device_stalled(const DeviceReport& device) {
   return Duration(device.pending_ns()) >= 3s;
 }
 
 inline bool is_device_working(const DeviceReport& device) {
   return !is_device_stalled(device) && device.error().empty();
+}
+
+inline bool is_failed_log_device(const DeviceReport& device) {
+  return device.has_log() && !is_device_working(device);
 }
 
 // Overwrites, syncs and reads one block of the file "probe" in each data directory once a second. A

@@ -17,6 +17,8 @@ BufferChain encode_outcome(AppendOutcome outcome, meta::SealToken token) {
   return response;
 }
 
+Task<Result<BufferChain>> refuse_request(Status error) { co_return error; }
+
 Status verify_received_batch(ByteSpan batch, StreamId stream_id) {
   VARVE_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
   if (header.stream_id == stream_id && header.get_batch_size() == batch.size()) return {};
@@ -91,6 +93,15 @@ Task<Status> LogNode::start() {
   tasks_.spawn(run_high_water_mark_publisher());
   tasks_.spawn(run_stream_refresher());
   co_return registration_.get_status();
+}
+
+void LogNode::refuse_requests(rpc::RpcServer& server, Status error) {
+  for (const rpc::Method method : {append_method, periodic_append_method, probe_log_node_method,
+                                   seal_method, read_entries_method, read_payloads_method,
+                                   read_batch_method, copy_batch_method, replace_files_method}) {
+    server.register_handler(method,
+                            [error](rpc::RpcRequest /*request*/) { return refuse_request(error); });
+  }
 }
 
 void LogNode::register_handlers(rpc::RpcServer& server) {

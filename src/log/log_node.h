@@ -30,6 +30,9 @@ class LogNode {
                                                      rpc::RpcServer& server,
                                                      LogNodeOptions options);
 
+  // Instead of open, for a log whose device is left out: every request fails with error.
+  static void refuse_requests(rpc::RpcServer& server, Status error);
+
   LogNodeStatus get_status() const;
   Status get_device_status() const { return frames_->get_device_status(); }
   // Of the entries, folded or not, that the files held at the start.

@@ -10,7 +10,7 @@ namespace {
 bool is_log_node_up(NodeId id, const std::map<NodeId, meta::NodeRecord>& nodes) {
   const auto node = nodes.find(id);
   return node != nodes.end() && node->second.state() == meta::NODE_STATE_UP &&
-         !node->second.log_address().empty();
+         !node->second.is_log_lost() && !node->second.log_address().empty();
 }
 
 bool is_holder_impaired(const SegmentMember& holder,

@@ -156,8 +156,8 @@ class StreamSealer {
       const auto log_node = meta::parse_versioned<LogNodeRecord>((*entries)[2 * index + 1]);
       if (!node.ok() || !log_node.ok()) continue;
       // A node that runs without the log role stays up, and never replies.
-      const bool is_lost =
-          node->value.state() == meta::NODE_STATE_LOST || node->value.log_address().empty();
+      const bool is_lost = node->value.state() == meta::NODE_STATE_LOST ||
+                           node->value.is_log_lost() || node->value.log_address().empty();
       loss_marks_[nodes[index]] = is_lost ? UINT64_MAX : log_node->value.lost_through_start_count();
     }
     has_observations_.notify_all();

@@ -27,8 +27,9 @@ meta::NodeRecord make_node_record(const NodeConfig& node, uint64_t capacity_byte
 
 }  // namespace
 
-Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeConfig& node,
+Result<NodeOptions> make_node_options(const ClusterConfig& config, const DeviceSelection& devices,
                                       uint32_t server_thread_count) {
+  const NodeConfig& node = devices.get_node();
   VARVE_ASSIGN_OR_RETURN(const uint64_t capacity_bytes, measure_capacity(node));
   const CacheSizes caches =
       compute_cache_sizes(config.cache_bytes, measure_memory_bytes(), server_thread_count);
@@ -45,12 +46,13 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const NodeCon
                log_limit_bytes);
   options.store.local_store.directories = node.get_store_directories();
   options.store.local_store.capacity_limit_bytes = node.capacity_bytes;
-  for (const Path& directory : node.list_device_directories()) {
-    options.devices.push_back(
-        {.directory = directory,
-         .has_log = node.has_role("log") && directory / "log" == node.get_log_directory(),
-         .has_store = node.has_role("store") && directory != node.log_device_directory});
-  }
+  for (const Path& directory : node.list_device_directories())
+    options.devices.push_back(describe_device(node, directory));
+  options.excluded_devices = devices.get_excluded_devices();
+  options.store.has_excluded_device = std::ranges::any_of(
+      options.excluded_devices, [](const auto& excluded) { return excluded.device.has_store; });
+  // A recovery would not wait for a node without a log address.
+  if (options.is_log_excluded()) options.record.set_log_address(node.get_address(Service::log));
   options.clock.configured_node_count = config.nodes.size();
   options.min_restart_uptime = get_min_restart_uptime();
   options.disk.max_fold_delay = config.max_fold_delay;

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "health/device_monitor.h"
+#include "node/device_label.h"
 #include "runtime/file_descriptor.h"
 
 namespace varve::node {
@@ -17,19 +18,6 @@ namespace {
 // A writer's last batch can exceed the log's capacity, and a takeover must copy another before a
 // fold frees anything. Each can hold a write of 32 MiB.
 constexpr uint64_t log_device_reserve_bytes = 2 * 34 * mebibyte;
-constexpr const char* superseded_file_name = "superseded";
-
-// Returns node as it was configured when directory was last its first data directory.
-Result<NodeConfig> read_previous_log_location(const NodeConfig& node, const Path& directory) {
-  NodeConfig previous = node;
-  previous.data_directories.front() = directory;
-  previous.log_device_directory.clear();
-  if (is_existing_path(directory / "log_location")) {
-    VARVE_ASSIGN_OR_RETURN(previous.log_device_directory,
-                           read_text_file(directory / "log_location"));
-  }
-  return previous;
-}
 
 bool is_device_error(int error_number) {
   return error_number == EIO || error_number == EROFS || error_number == EUCLEAN ||
@@ -85,52 +73,10 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
                       "expected '{}'",
                       identity_path.string(), identity, expected_identity);
   }
-  if (is_existing_path(directory / superseded_file_name)) {
-    return absl::FailedPreconditionError(describe_superseded_directory(directory, id));
+  if (is_device_superseded(directory)) {
+    return absl::FailedPreconditionError(describe_superseded_device(directory, id));
   }
   return lock;
-}
-
-Status mark_data_directory_superseded(const Path& directory) {
-  const Path mark_path = directory / superseded_file_name;
-  const Path generation_path = get_generation_path(directory);
-  return is_existing_path(generation_path) ? rename_durably(generation_path, mark_path)
-                                           : write_private_file(mark_path, "");
-}
-
-std::string describe_superseded_directory(const Path& directory, NodeId id) {
-  return fmt::format(
-      "another process replaced the one that last used this directory as node {}; to return to "
-      "this one, stop the other and delete '{}'",
-      id, (directory / superseded_file_name).string());
-}
-
-Path get_generation_path(const Path& directory) { return directory / "generation"; }
-
-Status claim_log_location(const NodeConfig& node) {
-  const Path first_directory = node.data_directories.front();
-  const Path new_path = node.get_log_directory();
-  VARVE_ASSIGN_OR_RETURN(const NodeConfig previous,
-                         read_previous_log_location(node, first_directory));
-  const Path old_path = previous.get_log_directory();
-  std::error_code error;
-  if (has_directory_entries(old_path) && !std::filesystem::equivalent(old_path, new_path, error)) {
-    return make_error(StatusCode::kFailedPrecondition,
-                      "'log_directory' has changed, but '{}' still holds the log; move it to '{}'",
-                      old_path.string(), new_path.string());
-  }
-  for (const Path& directory : node.data_directories) {
-    // A log elsewhere is obsolete once the node has run with this one.
-    if (has_directory_entries(new_path)) break;
-    VARVE_ASSIGN_OR_RETURN(const NodeConfig reordered, read_previous_log_location(node, directory));
-    if (!has_directory_entries(reordered.get_log_directory())) continue;
-    return make_error(StatusCode::kFailedPrecondition,
-                      "the first of 'data_directories' has changed, but '{}' still holds the log; "
-                      "list '{}' first again",
-                      reordered.get_log_directory().string(), directory.string());
-  }
-  if (previous == node) return {};
-  return write_private_file(first_directory / "log_location", node.log_device_directory.string());
 }
 
 bool is_data_directory_claimed(const Path& directory) {

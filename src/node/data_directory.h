@@ -9,19 +9,6 @@ namespace varve::node {
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id);
 
-// Makes later claims fail, so that a restart does not take the id back from the node's replacement.
-// It also removes the directory's generation, so that deleting the mark permits a start.
-Status mark_data_directory_superseded(const Path& directory);
-// The error message for a directory that has this mark.
-std::string describe_superseded_directory(const Path& directory, NodeId id);
-
-// The file that holds the directory's generation; see directory_generation.h.
-Path get_generation_path(const Path& directory);
-
-// Records where the node keeps its log. Fails if a previous location still has log files, since
-// the node would start without them. Any data directory may have been the first.
-Status claim_log_location(const NodeConfig& node);
-
 // False for a directory that is missing or new.
 bool is_data_directory_claimed(const Path& directory);
 

@@ -19,6 +19,7 @@ namespace {
 constexpr Duration membership_retry_delay = 100ms;
 // A device has recovered once it has passed its probes for this long.
 constexpr Duration device_recovery_period = 5s;
+constexpr Duration excluded_device_probe_interval = 1s;
 constexpr Duration log_stop_timeout = 1s;
 constexpr std::string_view clock_phase = "waiting for the clocks";
 // This many loops fetch blocks as fast as one sends them to its clients.
@@ -79,6 +80,7 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
                                 .create_record_store = environment_.create_recovery_record_store,
                                 .create_recovered_store = environment_.create_recovered_store},
                             options_.list_journal_directories());
+  if (options_.is_log_excluded()) metadata_journal_->exclude_journal_device();
   control_loop_.get_tasks().spawn(start_node());
 }
 
@@ -169,7 +171,10 @@ Task<Status> Node::start_control_loop() {
     return probe_started_loop(*loop, is_ready_);
   };
   health_agent_.emplace(control_loop_.create_context(get_id(), *clock_, health_, seal_token_),
-                        server, options_.devices, probe_loop);
+                        server, options_.devices, options_.excluded_devices, probe_loop);
+  // The start itself may be waiting for the metadata journal on that device.
+  if (options_.is_log_excluded())
+    control_loop_.get_tasks().spawn(fail_after(watch_excluded_log_device()));
   // A server that is still starting confirms revocations too.
   if (!server_loops_.empty())
     revocation_receiver_.emplace(control_loop_.get_meta(), server, grant_cache_);
@@ -258,6 +263,13 @@ Task<meta::NodeContext> Node::open_loop(NodeLoop& loop) {
 Task<Status> Node::start_log_role() {
   const meta::NodeContext context = co_await open_loop(*log_loop_);
   rpc::RpcServer& server = log_loop_->get_rpc_server();
+  const std::string address = options_.get_listening_address(options_.record.log_address());
+  if (options_.is_log_excluded()) {
+    log::LogNode::refuse_requests(
+        server, make_error(StatusCode::kUnavailable, "node {} runs without the device of its log",
+                           get_id()));
+    co_return co_await start_listener(server, address);
+  }
   log::LogNodeOptions options = options_.log;
   // The store yields to the log only on a device that they share.
   if (std::ranges::none_of(options_.devices, [](const auto& device) {
@@ -274,8 +286,19 @@ Task<Status> Node::start_log_role() {
     clock_->add_earlier_timestamp(timestamp);
     co_return Status();
   }));
-  co_return co_await start_listener(server,
-                                    options_.get_listening_address(options_.record.log_address()));
+  co_return co_await start_listener(server, address);
+}
+
+Task<Status> Node::watch_excluded_log_device() {
+  for (Duration working_period{}; working_period < device_recovery_period;) {
+    co_await sleep_for(excluded_device_probe_interval);
+    const Status status = co_await environment_.probe_excluded_log_device();
+    const bool is_working = status.ok() && health_agent_->can_restart_node();
+    working_period = is_working ? working_period + excluded_device_probe_interval : Duration{};
+  }
+  has_log_device_returned_ = true;
+  // Writes and recoveries may be waiting for this log, so min_restart_uptime does not apply.
+  co_return absl::AbortedError("the device of the log works again");
 }
 
 Task<Status> Node::start_store_role() {
@@ -453,7 +476,7 @@ Task<Status> Node::wait_for_failure() {
 
 Task<Status> Node::find_recoverable_error() {
   Status error = health_agent_->get_probe_error();
-  if (error.ok() && log_loop_) {
+  if (error.ok() && log_node_) {
     error = co_await log_loop_->call(
         [this]() -> Task<Status> { co_return log_node_->get_device_status(); });
   }
@@ -498,7 +521,6 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   admin::NodeReport report;
   report.set_node_id(get_value(get_id()));
   if (environment_.describe_process) environment_.describe_process(report);
-  for (const std::string& fault : options_.excluded_device_faults) report.add_wait_reasons(fault);
   for (const std::string& fault : health_agent_->list_faults()) report.add_wait_reasons(fault);
   const Status refusal = session_.get_refusal();
   if (refusal.ok() && session_.lacks_etcd()) report.add_wait_reasons("it cannot reach etcd");
@@ -516,7 +538,7 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   const Duration timeout = options_.control.probe_timeout / (has_device_fault ? 4 : 1);
   report.set_has_failed_log_device(!health_agent_->is_log_device_working());
   Status status;
-  if (log_loop_) status = co_await run_with_timeout(timeout, add_log_report(report));
+  if (log_node_) status = co_await run_with_timeout(timeout, add_log_report(report));
   if (status.ok() && disk_service_) {
     status = co_await run_with_timeout(timeout, add_server_report(report));
   }

@@ -34,6 +34,8 @@ class Node {
   bool is_ready() const { return is_ready_; }
   // True if the failure is a recovery of etcd, which asks for a restart even during the start.
   bool is_etcd_rebuilt() const { return metadata_journal_->requires_restart(); }
+  // True if the failure asks for a restart because the left-out device of the log works again.
+  bool has_log_device_returned() const { return has_log_device_returned_; }
   // For the options of the next process, after such a failure.
   const log::LogHandover& get_log_handover() const { return log_handover_; }
   // Fails if the loop of a role does not respond.
@@ -48,6 +50,8 @@ class Node {
   // Ends the node with the error of task.
   Task<> fail_after(Task<Status> task);
   Task<Status> start_log_role();
+  // Returns kAborted once that device works again.
+  Task<Status> watch_excluded_log_device();
   Task<Status> start_store_role();
   Task<gc::GcWorker::Services> open_collection_loop();
   store::StoreClient& open_collection_client(NodeLoop& loop, meta::NodeContext context);
@@ -75,6 +79,7 @@ class Node {
   Future<Status> start_status_;
   std::string_view start_phase_;
   bool is_ready_ = false;
+  bool has_log_device_returned_ = false;
   log::LogHandover log_handover_;
   std::atomic<MonotonicTime> last_append_time_ =
       MonotonicTime::min();  // From the log to the store.
@@ -96,7 +101,7 @@ class Node {
   std::deque<NodeLoop> upload_loops_;
   std::deque<NodeLoop> server_loops_;
 
-  std::unique_ptr<log::LogNode> log_node_;
+  std::unique_ptr<log::LogNode> log_node_;  // Null if NodeOptions::is_log_excluded.
   std::unique_ptr<store::StoreNode> store_node_;
   std::optional<store::PlacementView> collection_placement_;
   std::optional<store::StorePeers> collection_peers_;

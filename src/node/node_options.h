@@ -25,8 +25,9 @@ struct NodeOptions {
   uint64_t object_cache_bytes = gibibyte;
   // The first has the store's tables and marks.
   std::vector<health::Device> devices;
-  // Describes each configured device that had failed at the start, and is not used.
-  std::vector<std::string> excluded_device_faults;
+  // The options of the roles omit these. With the device of its log among them, the node keeps the
+  // log role, whose requests all fail: it may still hold batches, so a recovery waits for it.
+  std::vector<health::ExcludedDevice> excluded_devices;
   // A role that an I/O error has stopped restarts the node, but no sooner than this after its
   // start.
   Duration min_restart_uptime{};
@@ -38,6 +39,11 @@ struct NodeOptions {
   nbd::NbdServerOptions nbd;
   control::ControlPlaneOptions control;
   bool listens_on_wildcard = false;
+
+  bool is_log_excluded() const {
+    return std::ranges::any_of(excluded_devices,
+                               [](const auto& excluded) { return excluded.device.has_log; });
+  }
 
   // The first is that of the log, if the node has one, and gets the metadata journal.
   std::vector<std::string> list_journal_directories() const {
@@ -86,6 +92,9 @@ struct NodeEnvironment {
   std::function<Task<Status>(meta::MetaStore&)> check_devices;
   // Optional. Likewise, but called once this process has superseded the node's earlier ones.
   std::function<Task<Status>(meta::MetaStore&)> record_devices;
+  // Required if NodeOptions::is_log_excluded. It is called on the control loop, and succeeds if the
+  // next process would use that device.
+  std::function<Task<Status>()> probe_excluded_log_device;
 };
 
 }  // namespace varve::node

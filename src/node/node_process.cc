@@ -17,9 +17,9 @@
 #include "node/crash_report.h"
 #include "node/credential_expiry.h"
 #include "node/data_directory.h"
-#include "node/directory_generation.h"
+#include "node/device_label.h"
+#include "node/device_registry.h"
 #include "node/metrics_server.h"
-#include "node/mount_check.h"
 #include "node/node.h"
 #include "node/process_restart.h"
 #include "runtime/combinators.h"
@@ -31,6 +31,9 @@ namespace varve::node {
 namespace {
 
 constexpr Duration peer_ping_timeout = 2s;
+// A mount with the option `nofail` may end after the start of the node's service.
+constexpr Duration mount_timeout = 30s;
+constexpr Duration mount_poll_interval = 200ms;
 constexpr uint64_t rusage_block_size = 512;
 constexpr uint32_t server_threads_per_upload_thread = 4;
 
@@ -86,7 +89,7 @@ Task<Status> check_health(Node& node) {
 class NodeProcess {
  public:
   NodeProcess(const ClusterConfig& config, NodeConfig node)
-      : config_(config), node_(std::move(node)) {}
+      : config_(config), devices_(std::move(node)) {}
 
   Status run_process() {
     VARVE_RETURN_IF_ERROR(acquire_process_lock());
@@ -95,28 +98,25 @@ class NodeProcess {
     record_options.key_prefix = fmt::format("/varve/{}.recovery/", config_.cluster_id);
     record_options.required_key.clear();
     VARVE_ASSIGN_OR_RETURN(create_recovery_record_store_, connect_to_etcd(record_options));
-    std::vector<std::string> device_faults = exclude_failed_devices();
-    if (node_.data_directories.empty()) return absl::UnavailableError(device_faults.front());
+    VARVE_RETURN_IF_ERROR(devices_.exclude_failed_devices());
     VARVE_RETURN_IF_ERROR(check_claimed_directories());
     const std::vector<Path> directories = node_.list_device_directories();
     const meta::Seal seal = runtime_->run(
         meta::load_seal(runtime_->get_file_system(), {directories.begin(), directories.end()}));
     VARVE_RETURN_IF_ERROR(set_recovery_count(seal.recovery_count));
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
-    VARVE_RETURN_IF_ERROR(runtime_->run(check_unclaimed_directories()));
+    VARVE_RETURN_IF_ERROR(runtime_->run(exclude_unmounted_devices()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_RETURN_IF_ERROR(probe_required_devices());
     VARVE_ASSIGN_OR_RETURN(
         NodeOptions options,
-        make_node_options(config_, node_, choose_server_thread_count(config_, node_)));
+        make_node_options(config_, devices_, choose_server_thread_count(config_, node_)));
     VARVE_RETURN_IF_ERROR(runtime_->run(check_empty_store(options.store.local_store)));
     options.recovery_count = recovery_count_;
     options.log.handover = get_log_handover();
-    options.store.has_excluded_device = !device_faults.empty();
-    options.excluded_device_faults = std::move(device_faults);
     VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
     const std::string metrics_host = options.listens_on_wildcard ? wildcard_host : node_.host;
-    VARVE_ASSIGN_OR_RETURN(NodeEnvironment environment, create_environment());
+    VARVE_ASSIGN_OR_RETURN(NodeEnvironment environment, create_environment(options));
     spdlog::info("event=node_starting node_id={} pid={} roles={} server_threads={}", node_.id,
                  getpid(), fmt::join(node_.roles, ","), environment.server_runtimes.size());
     Node node(std::move(options), std::move(environment));
@@ -129,12 +129,13 @@ class NodeProcess {
     spdlog::error("event=node_stopped node_id={} error=\"{}\"", node_.id, status);
     if (meta::is_superseded_error(status)) {
       for (const Path& directory : node_.list_device_directories()) {
-        const Status mark_status = mark_data_directory_superseded(directory);
+        const Status mark_status = mark_device_superseded(directory);
         if (!mark_status.ok()) spdlog::error("event=mark_failed error=\"{}\"", mark_status);
       }
     }
-    if (absl::IsAborted(status) && (node.is_ready() || node.is_etcd_rebuilt()))
-      restart_process(node.get_log_handover());
+    if (absl::IsAborted(status) &&
+        (node.is_ready() || node.is_etcd_rebuilt() || node.has_log_device_returned()))
+      restart_process(node.get_log_handover(), /*extends_backoff=*/!node.has_log_device_returned());
     flush_log();
     std::_Exit(EXIT_FAILURE);
   }
@@ -150,24 +151,32 @@ class NodeProcess {
   }
 
   // This precedes the claims, which would write below the mount point of a missing device.
-  Task<Status> check_unclaimed_directories() {
+  Task<Status> exclude_unmounted_devices() {
     std::vector<Path> directories = node_.list_device_directories();
     std::erase_if(directories, is_data_directory_claimed);
-    if (!directories.empty()) VARVE_CO_RETURN_IF_ERROR(co_await join_newest_etcd());
+    if (directories.empty()) co_return Status();
+    VARVE_CO_RETURN_IF_ERROR(co_await join_newest_etcd());
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
-    co_return co_await check_mount_points(*meta, node_.id, std::move(directories));
+    VARVE_CO_ASSIGN_OR_RETURN(const std::vector<UnmountedDevice> unmounted_devices,
+                              co_await find_unmounted_devices(*meta, node_.id, directories));
+    for (const auto& [directory, fault] : unmounted_devices) {
+      const Status status = devices_.exclude_unmounted_device(directory, fault);
+      if (status.ok()) continue;
+      (co_await record_start_error(*meta, node_.id, fault)).IgnoreError();
+      co_return status;
+    }
+    if (!unmounted_devices.empty()) co_await restart_after_late_mount(unmounted_devices);
+    co_return Status();
   }
 
-  Task<Status> check_directories(meta::MetaStore& meta) {
-    const std::vector<Path> directories = node_.list_device_directories();
-    VARVE_CO_RETURN_IF_ERROR(co_await check_mount_points(meta, node_.id, directories));
-    // Older data below the mount point of a missing device is not a replaced host.
-    co_return co_await check_directory_generation(meta, node_.id, directories);
-  }
-
-  Task<Status> check_and_record_mounts(meta::MetaStore& meta) {
-    VARVE_CO_RETURN_IF_ERROR(co_await check_directories(meta));
-    co_return co_await record_mount_points(meta, node_.id, node_.list_device_directories());
+  // A start without a device rebuilds the store's index, and so does the next one with it.
+  static Task<> restart_after_late_mount(std::vector<UnmountedDevice> devices) {
+    spdlog::info("event=waiting_for_mounts device_count={}", devices.size());
+    for (Duration duration{}; duration < mount_timeout; duration += mount_poll_interval) {
+      co_await sleep_for(mount_poll_interval);
+      if (std::ranges::any_of(devices, is_data_directory_claimed, &UnmountedDevice::directory))
+        restart_process(get_log_handover(), /*extends_backoff=*/false);
+    }
   }
 
   // This precedes the Node, which would answer probes, register as up, supersede the former
@@ -178,7 +187,7 @@ class NodeProcess {
     if (!co_await store::has_empty_store_directory(file_system, options)) co_return Status();
     VARVE_CO_RETURN_IF_ERROR(co_await join_newest_etcd());
     const std::unique_ptr<meta::MetaStore> meta = create_meta_store_();
-    VARVE_CO_RETURN_IF_ERROR(co_await check_directories(*meta));
+    VARVE_CO_RETURN_IF_ERROR(co_await check_devices(*meta, node_));
     const std::string& directory = options.directories.front();
     // A refusal asks the operator to create a file in it.
     VARVE_CO_RETURN_IF_ERROR(co_await file_system.create_directories(directory));
@@ -198,31 +207,6 @@ class NodeProcess {
       if (status.ok() || absl::IsNotFound(status)) continue;
       spdlog::warn("event=confirmation_removal_failed error=\"{}\"", status);
     }
-  }
-
-  // The store keeps the packs of the other devices. It rebuilds its index without the first, but
-  // the log must not start empty on another.
-  std::vector<std::string> exclude_failed_devices() {
-    std::vector<std::string> faults;
-    const Path first_directory = node_.data_directories.front();
-    const auto is_working = [](const Path& directory) {
-      return probe_data_directory(directory).ok();
-    };
-    const bool is_first_required = (node_.has_role("log") && node_.log_device_directory.empty()) ||
-                                   std::ranges::none_of(node_.data_directories, is_working);
-    std::erase_if(node_.data_directories, [&](const Path& directory) {
-      const Status status = directory == first_directory && is_first_required
-                                ? Status()
-                                : probe_data_directory(directory);
-      if (status.ok()) return false;
-      faults.push_back(
-          fmt::format("the device of '{}' has failed and is not used: {}; remount it and restart "
-                      "the node, which keeps its data, and replace it only if it fails again",
-                      directory.string(), status));
-      spdlog::error("event=device_excluded error=\"{}\"", status);
-      return true;
-    });
-    return faults;
   }
 
   // This precedes the Node, which would answer probes and register as up before its first write
@@ -253,7 +237,7 @@ class NodeProcess {
     for (const std::string& directory : node_.get_store_directories()) {
       VARVE_RETURN_IF_ERROR(wait_for_earlier_file_operations(directory));
     }
-    VARVE_RETURN_IF_ERROR(claim_log_location(node_));
+    if (!node_.has_role("log")) return {};
     return wait_for_earlier_file_operations(node_.get_log_directory());
   }
 
@@ -272,7 +256,7 @@ class NodeProcess {
   bool has_local_state() const {
     return has_directory_entries(node_.get_log_directory()) ||
            std::ranges::any_of(node_.get_store_directories(), has_directory_entries) ||
-           std::ranges::any_of(node_.list_device_directories(), has_recorded_mount_point);
+           std::ranges::any_of(node_.list_device_directories(), is_device_recorded);
   }
 
   // Until this has returned at some start of the node, every other etcd request fails.
@@ -347,7 +331,7 @@ class NodeProcess {
     return &threads_.back()->get_runtime();
   }
 
-  Result<NodeEnvironment> create_environment() {
+  Result<NodeEnvironment> create_environment(const NodeOptions& options) {
     VARVE_ASSIGN_OR_RETURN(const WallTime credential_expiry, export_credential_expiry(config_));
     NodeEnvironment environment{
         .control_runtime = *runtime_,
@@ -358,11 +342,19 @@ class NodeProcess {
     environment.create_recovered_store =
         std::bind_front(&NodeProcess::create_recovered_store, this);
     environment.join_etcd = std::bind_front(&NodeProcess::join_etcd, this);
-    environment.check_devices = std::bind_front(&NodeProcess::check_and_record_mounts, this);
-    environment.record_devices = [this](meta::MetaStore& meta) {
-      return record_directory_generation(meta, node_.id, node_.get_address(Service::control),
-                                         node_.list_device_directories());
+    environment.check_devices = [this](meta::MetaStore& meta) {
+      return check_devices(meta, node_);
     };
+    environment.record_devices = [this](meta::MetaStore& meta) {
+      return record_devices(meta, node_);
+    };
+    for (const health::ExcludedDevice& excluded : options.excluded_devices) {
+      if (!excluded.device.has_log) continue;
+      environment.probe_excluded_log_device = [this, directory = Path(excluded.device.directory)] {
+        return runtime_->run_blocking(
+            [this, directory] { return devices_.probe_excluded_device(directory); });
+      };
+    }
     for (const std::string& endpoint : config_.etcd_endpoints) {
       VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
                              connect_to_etcd(make_etcd_options({endpoint}, recovery_count_)));
@@ -392,7 +384,7 @@ class NodeProcess {
     // On a lightly loaded node, a write then involves no other thread.
     if (count > 0) {
       environment.log_runtime = environment.server_runtimes.front();
-    } else if (node_.has_role("log")) {
+    } else if (!options.record.log_address().empty()) {
       VARVE_ASSIGN_OR_RETURN(environment.log_runtime, start_loop("varve-log"));
     }
     for (uint32_t index = 0; index * server_threads_per_upload_thread < count; ++index) {
@@ -403,7 +395,8 @@ class NodeProcess {
   }
 
   const ClusterConfig& config_;
-  NodeConfig node_;  // Without the data directories that have failed.
+  DeviceSelection devices_;
+  const NodeConfig& node_ = devices_.get_node();
   std::vector<HostFile> locks_;
   std::unique_ptr<rpc::TlsContext> tls_;
   std::unique_ptr<UringRuntime> runtime_;

@@ -25,7 +25,7 @@ uint32_t get_restart_count() {
 
 }  // namespace
 
-void restart_process(const log::LogHandover& handover) {
+void restart_process(const log::LogHandover& handover, bool extends_backoff) {
   std::ifstream file("/proc/self/cmdline");
   std::string command_line(std::istreambuf_iterator<char>(file), {});
   std::vector<char*> arguments;
@@ -35,7 +35,8 @@ void restart_process(const log::LogHandover& handover) {
   }
   arguments.push_back(nullptr);
   // Other threads may read the environment, so it is copied instead of changed.
-  std::string count_entry = fmt::format("{}={}", restart_count_variable, get_restart_count() + 1);
+  const uint32_t restart_count = get_restart_count() + (extends_backoff ? 1 : 0);
+  std::string count_entry = fmt::format("{}={}", restart_count_variable, restart_count);
   std::string handover_entry =
       fmt::format("{}={} {} {}", log_handover_variable, handover.start_count,
                   handover.synced_frame_number, handover.first_intact_start_count);

@@ -6,7 +6,8 @@
 namespace varve::node {
 
 // Replaces this process with a new run of its command line, as after a crash. Returns on failure.
-void restart_process(const log::LogHandover& handover = {});
+// extends_backoff makes get_min_restart_uptime grow.
+void restart_process(const log::LogHandover& handover = {}, bool extends_backoff = true);
 // What the previous run has passed to restart_process.
 log::LogHandover get_log_handover();
 

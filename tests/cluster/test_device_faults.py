@@ -102,6 +102,13 @@ def wait_for_reason(cluster, text):
     wait_until(has_reason, f"the status said: {text}")
 
 
+def wait_for_repair_without_log(cluster):
+    def has_only_device_reasons():
+        reasons = cluster.get_status()["wait_reasons"]
+        return len(reasons) == 2 and "is not used" in reasons[0] and "4 log nodes" in reasons[1]
+    wait_until(has_only_device_reasons, "the repair ended")
+
+
 @needs_mounts
 def test_frozen_device_is_named_and_avoided(cluster):
     with add_device(cluster, is_first=True) as device:
@@ -117,18 +124,61 @@ def test_frozen_device_is_named_and_avoided(cluster):
 
 
 @needs_mounts
-def test_unmounted_device_is_reported_and_only_a_replacement_is_refilled(cluster):
+def test_node_starts_without_a_frozen_log_device_and_takes_it_back(cluster):
+    with add_device(cluster, is_first=True) as device:
+        contents = write_new_disk(cluster, "a")
+        cluster.nodes[1].kill()
+        run_program("fsfreeze", "--freeze", device.mount_point)
+        cluster.spawn("restarted", "node", "run", "--id", 1)
+        wait_for_reason(cluster, "is not used: a write has been pending for 30 s")
+        wait_for_repair_without_log(cluster)
+        assert read_export(cluster.nodes[1].address, "a") == contents
+        run_program("fsfreeze", "--unfreeze", device.mount_point)
+        cluster.wait_until_healthy()
+
+
+@needs_mounts
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="a device that stalls while its node runs makes the whole node lost")
+def test_device_that_stalls_in_a_running_node_is_left_out(cluster):
+    set_lost_after(cluster, "10s")
+    with add_device(cluster, is_first=False) as device:
+        run_program("fsfreeze", "--freeze", device.mount_point)
+
+        def find_outcome():
+            return re.search("is not used|node 1 (is|responds, but still counts as) lost",
+                             "; ".join(cluster.get_status()["wait_reasons"]))
+        assert wait_until(find_outcome, "the device or its node was given up")[0] == "is not used"
+
+
+@needs_mounts
+def test_unmounted_device_is_left_out_and_only_a_replacement_is_refilled(cluster):
     with add_device(cluster, is_first=False) as device:
         cluster.nodes[1].kill()
         shutil.rmtree(device.mount_point / "varve")
         device.unmount()
         process = cluster.spawn("unmounted", "node", "run", "--id", 1)
-        wait_until(lambda: process.poll() or any(device.mount_point.iterdir()), "the node exited")
-        assert not any(device.mount_point.iterdir())
         wait_for_reason(cluster, f"node 1: the device of '{device.mount_point}/varve' is not mount")
+        wait_until(lambda: len(cluster.get_status()["wait_reasons"]) == 1, "the repair ended")
+        assert process.poll() is None and not any(device.mount_point.iterdir())
+        process.kill()
+        process.wait()
         device.mount()
         cluster.start()
         cluster.wait_until_healthy()
+
+
+@needs_mounts
+def test_node_waits_for_a_late_mount(cluster):
+    with add_device(cluster, is_first=False) as device:
+        cluster.nodes[1].kill()
+        run_program("umount", device.mount_point)
+        process = cluster.spawn("restarted", "node", "run", "--id", 1)
+        log_path = cluster.scratch_directory / "restarted.log"
+        wait_until(lambda: "event=waiting_for_mounts" in log_path.read_text(), "the node waited")
+        device.mount()
+        cluster.wait_until_healthy()
+        assert process.poll() is None and "has been replaced" not in log_path.read_text()
 
 
 @needs_mounts
@@ -197,17 +247,19 @@ def test_failed_first_device_is_left_out(cluster):
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="the failure of the log's device stops the store on the other devices")
-def test_failed_device_of_the_log_is_left_out(cluster):
+def test_failed_device_of_the_log_is_left_out_until_it_works_again(cluster):
     with add_device(cluster, is_first=True) as device:
-        cluster.nodes[1].kill()
+        contents = write_new_disk(cluster, "a")
         device.fail()
-        process = cluster.spawn("restarted", "node", "run", "--id", 1)
-        log_path = cluster.scratch_directory / "restarted.log"
-        wait_until(lambda: process.poll() or "event=device_excluded" in log_path.read_text(),
-                   "the node exited or left the device out")
-        assert process.poll() is None
+        wait_for_reason(cluster, "is not used")
+        wait_for_repair_without_log(cluster)
+        assert not list(cluster.directory.glob("node-1/log/*"))
+        assert read_export(cluster.nodes[1].address, "a") == contents
+
+        device.unmount()
+        device.mount()
+        cluster.wait_until_healthy()
+        assert read_export(cluster.nodes[1].address, "a") == contents
 
 
 @needs_mounts
@@ -246,7 +298,7 @@ def test_short_failure_of_two_log_devices_beside_one_rollback_loses_no_write(clu
 
 @needs_mounts
 @pytest.mark.parametrize("has_log_directory", [False, True])
-def test_node_that_restarts_on_a_failed_log_device_becomes_lost(cluster, has_log_directory):
+def test_log_of_a_node_that_restarts_on_its_failed_device_becomes_lost(cluster, has_log_directory):
     enter_mount_namespace()
     set_lost_after(cluster, "10s")
     with contextlib.ExitStack() as stack:
@@ -273,7 +325,18 @@ def test_node_that_restarts_on_a_failed_log_device_becomes_lost(cluster, has_log
             assert "Input/output error" in log_text and "event=node_starting" not in log_text
             return any(node["id"] == 1 and node["state"] == "lost"
                        for node in cluster.get_status()["nodes"])
-        wait_until(restart_and_check_loss, "node 1 was lost")
+
+        def restart_and_check_loss_of_log():
+            process = cluster.spawn("restarted", "node", "run", "--id", 1)
+            wait_for_reason(cluster, "has failed and is not used")
+            process.kill()
+            process.wait()
+            log_paths = [*cluster.directory.glob("logs/node-*.log"),
+                         cluster.scratch_directory / "restarted.log"]
+            return any("event=log_state node_id=1 is_lost=true" in path.read_text()
+                       for path in log_paths)
+        wait_until(restart_and_check_loss_of_log if has_log_directory else restart_and_check_loss,
+                   "node 1 or its log was lost")
 
 
 @needs_mounts
@@ -316,7 +379,7 @@ def test_node_starts_with_a_corrupt_probe_file(cluster):
 
 
 @needs_mounts
-@pytest.mark.parametrize("file_name", ["lock", "mount_point"])
+@pytest.mark.parametrize("file_name", ["lock", "device"])
 def test_second_device_with_two_corrupt_inodes_is_left_out(cluster, file_name):
     with add_device(cluster, is_first=False) as device:
         cluster.nodes[1].kill()

@@ -96,4 +96,6 @@ def test_node_starts_without_an_xfs_device_that_has_shut_down(cluster):
     finally:
         device.unmount()
     # The start without the device has kept the record of its mount point.
-    assert "is not mounted" in read_start_error(cluster)
+    cluster.start()
+    wait_for_reason(cluster, "is not mounted")
+    assert not any(device.mount_point.iterdir())

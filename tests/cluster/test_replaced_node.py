@@ -93,9 +93,9 @@ def test_former_host_does_not_evict_a_replacement_with_a_copy_of_it(cluster):
     assert "another process replaced" in check_former_host_is_refused(cluster)
 
 
-def test_node_starts_after_a_crash_before_it_stored_its_generation(cluster):
-    """etcd then has a generation that no directory has."""
-    for remove_state in (shutil.rmtree, lambda directory: (directory / "generation").unlink()):
+def test_node_starts_after_a_crash_before_it_stored_its_label(cluster):
+    """etcd then lists a device id that no directory has."""
+    for remove_state in (shutil.rmtree, lambda directory: (directory / "device").unlink()):
         cluster.nodes[1].kill()
         remove_state(cluster.nodes[1].directory)
         cluster.start()
@@ -112,14 +112,14 @@ def test_former_host_without_its_device_does_not_evict_its_replacement(cluster):
         assert "is not mounted" in check_former_host_is_refused(cluster)
 
 
-def test_generation_that_is_briefly_unreadable_does_not_supersede_its_node(cluster):
-    path = cluster.nodes[1].directory / "generation"
+def test_label_that_is_briefly_unreadable_does_not_supersede_its_node(cluster):
+    path = cluster.nodes[1].directory / "device"
     cluster.nodes[1].kill()
-    generation = path.read_text()
+    label = path.read_text()
     path.unlink()
     path.mkdir()  # Reads and writes of it fail.
     assert str(path) in read_start_error(cluster)
     path.rmdir()
-    path.write_text(generation)
+    path.write_text(label)
     cluster.start()
     cluster.wait_until_healthy()

@@ -1,1 +1,1 @@
-varve_add_tests(node varve_node)
+varve_add_tests(node varve_node varve_test_support)

@@ -34,38 +34,6 @@ TEST(DataDirectoryTest, UnreadableIdentityExcludesTheDeviceAndNamesTheRemedy) {
   EXPECT_OK(claim_data_directory(path, "c1", NodeId{1}));
 }
 
-TEST(DataDirectoryTest, RefusesToLeaveTheLogBehind) {
-  const TemporaryDirectory directory;
-  NodeConfig node{.data_directories = {directory.get_path("data")}};
-  ASSERT_OK(write_private_file(node.get_log_directory() / "log-000000", "frames"));
-  ASSERT_OK(claim_log_location(node));
-  for (const std::string& path :
-       {directory.get_path("first"), directory.get_path("second"), std::string()}) {
-    const Path old_path = node.get_log_directory();
-    node.log_device_directory = path;
-    EXPECT_EQ(claim_log_location(node).code(), StatusCode::kFailedPrecondition);
-    ASSERT_OK(create_private_directory(node.get_log_directory().parent_path()));
-    ASSERT_OK(rename_durably(old_path, node.get_log_directory()));
-    EXPECT_OK(claim_log_location(node));
-  }
-}
-
-TEST(DataDirectoryTest, RefusesANewFirstDirectoryThatWouldLeaveTheLogBehind) {
-  for (const bool has_log_device : {false, true}) {
-    const TemporaryDirectory directory;
-    const Path old_path = directory.get_path("old");
-    const Path new_path = directory.get_path("new");
-    NodeConfig node{.data_directories = {old_path}};
-    if (has_log_device) node.log_device_directory = directory.get_path("log_device");
-    ASSERT_OK(claim_log_location(node));
-    ASSERT_OK(write_private_file(node.get_log_directory() / "log-000000", "frames"));
-    EXPECT_EQ(claim_log_location({.data_directories = {new_path, old_path}}).code(),
-              StatusCode::kFailedPrecondition);
-    node.data_directories.push_back(new_path);
-    EXPECT_OK(claim_log_location(node));
-  }
-}
-
 TEST(DataDirectoryTest, LogCapacityLeavesRoomOnItsDevice) {
   constexpr uint64_t max_write_size = 32 * mebibyte;
   const TemporaryDirectory directory;

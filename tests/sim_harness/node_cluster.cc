@@ -150,6 +150,7 @@ void NodeCluster::start_node_if_stopped(simulator::Host& host) {
     environment.store_connection_runtimes = {&host.add_runtime(), &host.add_runtime()};
   }
   environment.log_runtime = environment.server_runtimes.front();
+  if (configure_node_) configure_node_(host, options, environment);
   auto& node =
       host.create_object<node::Node>(control_runtime, std::move(options), std::move(environment));
   control_runtime.spawn(restart_after_failure(*this, host, node));

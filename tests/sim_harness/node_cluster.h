@@ -35,6 +35,10 @@ class NodeCluster : public simulator::Simulator {
   void set_log_handover(const simulator::Host& host, log::LogHandover handover) {
     log_handovers_[&host] = handover;
   }
+  // The function changes the options and the environment of each process that starts later.
+  using NodeConfigurator =
+      std::function<void(simulator::Host&, node::NodeOptions&, node::NodeEnvironment&)>;
+  void set_node_configurator(NodeConfigurator configure) { configure_node_ = std::move(configure); }
   void restart_all_nodes();
   // Fails, with the reasons, unless the health is "ok".
   Task<Status> check_health();
@@ -53,6 +57,7 @@ class NodeCluster : public simulator::Simulator {
   std::map<const simulator::Host*, uint32_t> node_ids_;
   std::set<const simulator::Host*> hosts_of_former_etcd_;
   std::map<const simulator::Host*, log::LogHandover> log_handovers_;
+  NodeConfigurator configure_node_;
   uint32_t last_node_id_ = 0;
   std::string gateway_address_;
   control::AdminClient* admin_;

@@ -25,3 +25,5 @@ A stalled device receives no puts, but is left out only after `lost_after`, with
 `test_short_failure_of_two_log_devices_beside_one_rollback_loses_no_write` shows the loss that b07b1e0 caused, and must pass with another attempt.
 
 **Cost.** None.
+
+**Since then,** a node [runs without the device of its log](../decisions/devices-as-members.md#a-log-whose-device-is-left-out).

@@ -66,4 +66,4 @@ In a profile of the aged owner with four threads, the sweep and its scans are ab
   if senders group a fold's keys by shard only when a message is large. `ShardId` already exists in the durable offsets.
 - **Index RAM** is unchanged, at 2.25 bytes per entry and 3.5 during a cycle. The target needs filters that are partitioned, so that a node can page out those of partitions for which it is not asked first,
   and marks that are loaded for a part of the partitions at a time. Both need new formats, and stripe collection must then ask for marks by partition.
-- **Devices as members** should change pack ids to a device and a counter in the same step as shards. The write mark, the pack list and the boundary of old packs all assume one increasing sequence.
+- **Devices as members** [kept one increasing sequence of pack ids](../../node/decisions/devices-as-members.md#pack-ids) per shard, which the write mark, the pack list and the boundary of old packs assume.

@@ -49,12 +49,16 @@ void JournalHolder::record_request() {
   if (tasks_.empty()) tasks_.spawn(hold_while_requested());
 }
 
-void JournalHolder::seal() {
-  if (!is_rule_enforced("meta.recovery_seals_holders")) return;
-  refusal_ = make_error(StatusCode::kFailedPrecondition,
-                        "node {} waits for the end of `varve cluster recover`", node_id_);
+void JournalHolder::refuse_requests(Status refusal) {
+  refusal_ = std::move(refusal);
   has_work_.notify_all();
   has_result_.notify_all();
+}
+
+void JournalHolder::seal() {
+  if (!is_rule_enforced("meta.recovery_seals_holders")) return;
+  refuse_requests(make_error(StatusCode::kFailedPrecondition,
+                             "node {} waits for the end of `varve cluster recover`", node_id_));
 }
 
 bool JournalHolder::is_requested() const {

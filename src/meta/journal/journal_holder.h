@@ -26,6 +26,8 @@ class JournalHolder {
   // Raises the floor to the journal of the node's earlier processes. Call it before listening.
   Task<> load_position();
   // From now on this process acknowledges nothing, and begins no write of its files.
+  void refuse_requests(Status refusal);
+  // Likewise, for a recovery.
   void seal();
 
  private:
@@ -48,7 +50,7 @@ class JournalHolder {
   const RecoveryCount recovery_count_;
   const Services services_;
   JournalWriter writer_;
-  Status refusal_;  // Permanent: the node is sealed or removed.
+  Status refusal_;  // Permanent: the node is sealed or removed, or lacks the journal's device.
   Status error_;    // Why the last listing or write has failed, until the next listing is synced.
   MonotonicTime last_request_time_;
   std::multiset<Revision> awaited_revisions_;

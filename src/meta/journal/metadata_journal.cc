@@ -39,6 +39,15 @@ MetadataJournal::MetadataJournal(const NodeRecord& record, RecoveryCount recover
       rpc::PeerRole::admin);
 }
 
+void MetadataJournal::exclude_journal_device() {
+  // With a journal on each of two devices, a later process that has only one of them would count as
+  // intact, and lack what the other has acknowledged.
+  if (!is_rule_enforced("meta.excluded_journal_counts_as_missing")) return;
+  is_journal_excluded_ = true;
+  holder_.refuse_requests(make_error(StatusCode::kFailedPrecondition,
+                                     "node {} runs without the device of its journal", node_id_));
+}
+
 Task<> MetadataJournal::load_files() {
   saved_seal_ = co_await load_seal(services_.runtime.get_file_system(), data_directories_);
   sealed_count_ = std::max(sealed_count_, saved_seal_.recovery_count);
@@ -95,6 +104,7 @@ Task<Status> MetadataJournal::watch_for_recovery() {
 
 Task<> MetadataJournal::record_join() {
   has_registered_ = true;
+  if (is_journal_excluded_) co_return;
   const Seal seal{recovery_count_, /*has_joined=*/true};
   for (; saved_seal_ != seal && sealed_count_ == recovery_count_;
        co_await sleep_for(poll_interval)) {
@@ -151,6 +161,7 @@ Task<Result<JournalDescription>> MetadataJournal::handle_describe(DescribeJourna
   // This is read before the files, which may still change if the node is not sealed.
   if (!saved_seal_.has_joined && is_rule_enforced("meta.empty_node_counts_as_missing"))
     description.set_loss("its directories are new");
+  if (is_journal_excluded_) description.set_loss("it runs without the device of its journal");
   description.set_uses_etcd(co_await probe_etcd());
   JournalContents contents = co_await read_newest_journal();
   if (!contents.damage.ok())

@@ -30,6 +30,9 @@ class MetadataJournal {
   MetadataJournal(const NodeRecord& record, RecoveryCount recovery_count, Services services,
                   std::vector<std::string> data_directories);
 
+  // The journal is on a device that data_directories omits, and that may return. This process then
+  // holds no journal, and counts as missing in a recovery. Call it before load_files.
+  void exclude_journal_device();
   // Call it before listening.
   Task<> load_files();
   // Returns once etcd has all keys of this process's count, or with kAborted for a restart.
@@ -62,6 +65,7 @@ class MetadataJournal {
   Seal saved_seal_;
   Semaphore seal_mutex_{1};
   RecoveryCount sealed_count_;  // At least that of saved_seal_ and of this process.
+  bool is_journal_excluded_ = false;
   bool is_etcd_recovered_ = false;
   bool has_registered_ = false;
   bool requires_restart_ = false;

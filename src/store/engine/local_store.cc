@@ -122,6 +122,8 @@ StoreId LocalStore::get_store_id() const { return components_->files.get_store_i
 
 void LocalStore::skip_to_pack(PackId pack_id) { components_->writer.skip_to_pack(pack_id); }
 
+void LocalStore::set_pack_id_limit(PackId limit) { components_->writer.set_pack_id_limit(limit); }
+
 PackId LocalStore::get_next_pack_id() const { return components_->writer.get_next_pack_id(); }
 
 WriteMark LocalStore::get_write_mark() const { return components_->writer.get_write_mark(); }

@@ -122,6 +122,10 @@ class LocalStore {
   Task<> check_recent_packs(PackId first_pack_id);
   // No pack that is created later has a lower id. Call it before the first put.
   void skip_to_pack(PackId pack_id);
+  // A write that needs a pack with an id of at least limit waits for a higher limit. At first there
+  // is none. The store knows only the ids of its current directories, so a caller that changes them
+  // must use these two methods to keep the ids of all its directories distinct.
+  void set_pack_id_limit(PackId limit);
   PackId get_next_pack_id() const;
   // PackList documents these. A store that lacks a published token may have lost data.
   Task<PackListToken> prepare_pack_list_token(PackListToken published_token);

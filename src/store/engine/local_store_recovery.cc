@@ -46,7 +46,7 @@ Task<Result<PackId>> StoreRecovery::recover() {
   // From now on, a missing object of these packs is known to be damaged rather than torn. Saving
   // a loss is left to the cleanup, so that a crash before it is reported finds it again.
   if (!table_.has_losses()) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await table_.save()));
-  co_return std::max({get_next(highest_pack_id), first_unindexed_pack, files_.get_first_pack_id()});
+  co_return std::max(get_next(highest_pack_id), first_unindexed_pack);
 }
 
 Task<Result<PackList::PackLengths>> StoreRecovery::measure_packs(FileDirectories& pack_files) {

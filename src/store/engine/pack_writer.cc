@@ -31,6 +31,11 @@ void PackWriter::start(PackId next_pack_id) {
   tasks_.spawn(run_commits());
 }
 
+void PackWriter::set_pack_id_limit(PackId limit) {
+  pack_id_limit_ = limit;
+  has_new_pack_id_limit_.notify_all();
+}
+
 void PackWriter::append(const EncodedObject& object, Priority priority, CommitSet& commits) {
   Commit* commit = find_queued_put(object.hash);
   if (commit == nullptr) {
@@ -249,6 +254,15 @@ void PackWriter::publish_objects(OpenPack& pack, const ExtentHeader& header, con
 }
 
 Task<Status> PackWriter::create_put_pack() {
+  if (next_pack_id_ >= PackId{UINT32_MAX - 1}) {
+    co_return make_error(StatusCode::kResourceExhausted,
+                         "the store of directory={} has used all pack ids; empty its directories",
+                         options_.directories.front());
+  }
+  while (get_next(next_pack_id_) >= pack_id_limit_ &&
+         is_rule_enforced("store.pack_ids_are_reserved")) {
+    co_await has_new_pack_id_limit_.wait();
+  }
   const PackId pack_id = get_next(next_pack_id_);
   next_pack_id_ = get_next(pack_id);
   VARVE_CO_RETURN_IF_ERROR(co_await create_pack(pack_id, pack_));

@@ -38,6 +38,8 @@ class PackWriter {
   void start(PackId next_pack_id);
   // No pack that is created later has a lower id.
   void skip_to_pack(PackId pack_id) { next_pack_id_ = std::max(next_pack_id_, pack_id); }
+  // LocalStore documents it.
+  void set_pack_id_limit(PackId limit);
 
   // Queues object, unless a put of its hash is queued already. It is marked when it is durable.
   void append(const EncodedObject& object, Priority priority, CommitSet& commits);
@@ -120,6 +122,7 @@ class PackWriter {
   IndexWriter& index_;
   DeviceScheduler& device_;
   PackId next_pack_id_{};
+  PackId pack_id_limit_{UINT32_MAX};
   PackId newest_pack_{};
   uint32_t newest_object_count_ = 0;
   std::optional<OpenPack> pack_;
@@ -132,6 +135,7 @@ class PackWriter {
   Condition has_commits_;
   Condition has_due_commit_;
   Condition has_capacity_;
+  Condition has_new_pack_id_limit_;
   TaskGroup tasks_;
 };
 

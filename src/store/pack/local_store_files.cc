@@ -13,10 +13,6 @@ namespace {
 
 // A device counts as unreadable if its identity and this many other files are.
 constexpr size_t max_checked_file_count = 8;
-// More packs than one device holds.
-constexpr uint64_t pack_number_gap = 1 << 20;
-// The ranges of pack_number_gap numbers are assigned in turn to this many directory numbers.
-constexpr uint64_t range_period = 16;
 constexpr uint64_t max_envelope_size = 64 * mebibyte;
 
 struct EnvelopeHeader {
@@ -26,42 +22,16 @@ struct EnvelopeHeader {
   uint32_t payload_size = 0;
 };
 
+// Earlier releases append two words about pack numbers, which are ignored.
 struct Identity {
   StoreId store_id;
   uint64_t directory_count;
-  uint64_t first_pack_number;  // Absent in older files.
-  uint64_t directory_number;   // From 1, and distinct within a store. Absent in older files.
 };
 
 Identity decode_identity(const Buffer& payload) {
   Identity identity{};
   std::memcpy(&identity, payload.data(), std::min(payload.size(), sizeof(identity)));
   return identity;
-}
-
-// Replaces each zero or repeated element with the lowest unused number. Returns whether any was.
-bool assign_directory_numbers(std::vector<uint64_t>& numbers) {
-  bool has_changed = false;
-  for (auto number = numbers.begin(); number != numbers.end(); ++number) {
-    if (*number != 0 && std::find(numbers.begin(), number, *number) == number) continue;
-    uint64_t unused_number = 1;
-    while (std::ranges::count(numbers, unused_number) > 0) ++unused_number;
-    *number = unused_number;
-    has_changed = true;
-  }
-  return has_changed;
-}
-
-// A directory that has left the set may return. Its packs may have been the newest, and it may be
-// used without these directories meanwhile, so the result begins a range of one of them.
-uint64_t select_first_pack_number(uint64_t highest_number,
-                                  std::span<const uint64_t> directory_numbers) {
-  for (uint64_t range = align_up(highest_number, pack_number_gap) / pack_number_gap + 1;; ++range) {
-    const auto owns_range = [&](uint64_t number) {
-      return number % range_period == range % range_period;
-    };
-    if (std::ranges::any_of(directory_numbers, owns_range)) return range * pack_number_gap;
-  }
 }
 
 std::string_view get_file_prefix(FileKind kind) {
@@ -123,38 +93,9 @@ Task<Status> StoreFiles::open() {
   VARVE_CO_RETURN_IF_ERROR(co_await synchronize_replacement_flag(empty_indexes));
   const bool is_new = store_id_ == StoreId{};
   if (is_new) store_id_ = StoreId{Runtime::get_current().get_random() | 1};
-  std::vector<uint64_t> directory_numbers(space_.size());
-  for (size_t index = 0; index < space_.size(); ++index) {
-    const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
-    if (payload.ok()) directory_numbers[index] = decode_identity(*payload).directory_number;
-  }
-  const bool has_new_numbers = assign_directory_numbers(directory_numbers);
-  const uint64_t saved_first_pack_number = first_pack_number_;
-  if (is_new) {
-    VARVE_CO_ASSIGN_OR_RETURN(const auto packs, co_await list_files(FileKind::pack));
-    if (!packs.empty()) first_pack_number_ = std::max(first_pack_number_, packs.rbegin()->first);
-    if (first_pack_number_ > 0) {
-      first_pack_number_ = select_first_pack_number(first_pack_number_, directory_numbers);
-    }
-    if (first_pack_number_ > UINT32_MAX) {
-      co_return make_error(
-          StatusCode::kFailedPrecondition,
-          "the store of directory={} has used all pack numbers; empty its directories",
-          options_.directories[0]);
-    }
-  }
-  const auto save_identity = [&](size_t index, uint64_t directory_count, uint64_t pack_number) {
-    const Identity identity{store_id_, directory_count, pack_number, directory_numbers[index]};
-    return save_envelope(FileKind::identity, 0, Buffer::copy_from(get_object_bytes(identity)),
-                         index);
-  };
   for (size_t index = 0; index < space_.size(); ++index) {
     for (const FileKind kind : {FileKind::temporary, FileKind::journal}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
-    }
-    if (!is_new && has_new_numbers && space_.size() > 1) {
-      VARVE_CO_RETURN_IF_ERROR(
-          ignore_full_device(co_await save_identity(index, space_.size(), first_pack_number_)));
     }
     if (index == 0 && !is_new) continue;
     // Derived files are valid only in an unchanged set, and except for runs in its first directory.
@@ -163,13 +104,11 @@ Task<Status> StoreFiles::open() {
                                 FileKind::marks, FileKind::pack_list, FileKind::pack_list_range}) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
     }
-    if (!is_new || space_.size() == 1) continue;
-    // No set has directory_count=0. The raised first_pack_number_ is saved only after every
-    // directory has accepted this write, so that failing starts do not use up the pack numbers.
-    VARVE_CO_RETURN_IF_ERROR(co_await save_identity(index, 0, saved_first_pack_number));
   }
+  const Identity identity{store_id_, space_.size()};
   for (size_t index = 0; is_new && index < space_.size(); ++index) {
-    VARVE_CO_RETURN_IF_ERROR(co_await save_identity(index, space_.size(), first_pack_number_));
+    VARVE_CO_RETURN_IF_ERROR(co_await save_envelope(
+        FileKind::identity, 0, Buffer::copy_from(get_object_bytes(identity)), index));
   }
   co_return co_await refresh_space();
 }
@@ -189,7 +128,6 @@ Task<Result<StoreId>> StoreFiles::load_identity(std::vector<size_t>& empty_index
     if (absl::IsNotFound(payload.status()) || absl::IsDataLoss(payload.status())) continue;
     VARVE_CO_RETURN_IF_ERROR(payload.status());
     const Identity identity = decode_identity(*payload);
-    first_pack_number_ = std::max({first_pack_number_, identity.first_pack_number, uint64_t{1}});
     if (identity.directory_count == space_.size()) store_ids.push_back(identity.store_id);
     former_count = std::max(former_count, identity.directory_count);
   }

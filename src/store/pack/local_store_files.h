@@ -61,8 +61,6 @@ class StoreFiles {
   // With several directories, it stays true in later processes until clear_replacement_flag.
   bool has_replaced_directory() const { return has_replaced_directory_; }
   Task<Status> clear_replacement_flag();
-  // No new pack has a lower id.
-  PackId get_first_pack_id() const { return static_cast<PackId>(first_pack_number_); }
   Task<Result<FileDirectories>> list_files(FileKind kind);
   Task<Result<std::vector<uint64_t>>> list_directory(FileKind kind, size_t directory_index);
 
@@ -118,7 +116,6 @@ class StoreFiles {
   const LocalStoreOptions& options_;
   StoreId store_id_{};
   bool has_replaced_directory_ = false;
-  uint64_t first_pack_number_ = 0;
   Status device_status_;
   std::vector<SpaceUsage> space_;
   uint64_t next_temporary_number_ = 0;

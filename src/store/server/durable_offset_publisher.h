@@ -9,12 +9,13 @@
 namespace varve::store {
 
 // Produces the WriteMarkRecord of a store node, by which its next start detects a rollback.
-// RecordPublisher writes that record to etcd. Thread: owned by one event loop.
+// RecordPublisher writes that record to etcd.
+// Invariant: the store creates only packs whose ids are below the pack_id_limit in etcd.
+// Thread: owned by one event loop.
 class DurableOffsetPublisher {
  public:
   DurableOffsetPublisher(meta::NodeContext context, LocalStore& store,
-                         const StoreNodeOptions& options, PublicationSignal& signal)
-      : context_(context), store_(store), options_(options), signal_(signal) {}
+                         const StoreNodeOptions& options, PublicationSignal& signal);
 
   ProcessId get_process_id() const { return process_id_; }
   DurableOffset get_durable_offset() const {
@@ -35,6 +36,8 @@ class DurableOffsetPublisher {
   void confirm_publication();
 
  private:
+  PackId compute_pack_id_limit() const;
+
   meta::NodeContext context_;
   LocalStore& store_;
   const StoreNodeOptions& options_;
@@ -46,6 +49,8 @@ class DurableOffsetPublisher {
   DurableOffset published_offset_;
   PackListToken publishing_token_{};
   PackListToken published_token_{};
+  PackId publishing_pack_id_limit_{};
+  PackId published_pack_id_limit_{};
   MonotonicTime publication_time_;
 };
 

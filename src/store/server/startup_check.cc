@@ -7,15 +7,24 @@ namespace varve::store {
 
 namespace {
 
-// The directories that published mark may join these later, so their packs must have other ids.
-PackId select_next_pack_id(const WriteMarkRecord& mark, bool has_same_store_id) {
-  // Exceeds the number of packs that a process creates between two publications.
+// Returns an id above those of all packs that the node has created on any device.
+PackId read_pack_id_limit(const WriteMarkRecord& record) {
+  if (record.pack_id_limit() != 0) return PackId{record.pack_id_limit()};
+  // Exceeds the number of packs that an older release creates between two publications.
   constexpr uint64_t gap = 1 << 16;
-  // Beyond it, empty directories begin at zero again, so that a node never runs out of ids.
-  constexpr uint64_t max_skipped_id = UINT32_MAX / 2;
-  const uint64_t next_id = std::max<uint64_t>(mark.next_pack_id(), mark.write_mark() >> 32);
-  if (has_same_store_id) return PackId{mark.next_pack_id()};
-  return static_cast<PackId>(next_id > max_skipped_id ? 0 : next_id + gap);
+  const uint64_t next_id = std::max<uint64_t>(record.next_pack_id(), record.write_mark() >> 32);
+  return static_cast<PackId>(std::min<uint64_t>(next_id + gap, UINT32_MAX));
+}
+
+// The directories that published record may join these later, so their packs must have other ids.
+PackId select_next_pack_id(const WriteMarkRecord& record, const LocalStore& store) {
+  if (StoreId{record.store_id()} == store.get_store_id()) return PackId{record.next_pack_id()};
+  if (!is_rule_enforced("store.changed_devices_skip_reserved_ids")) return {};
+  // Otherwise a node that has run out of ids would stay unusable after it has been emptied.
+  constexpr PackId max_limit_of_empty_store{UINT32_MAX / 2};
+  const PackId limit = read_pack_id_limit(record);
+  const bool has_packs = store.get_write_mark() != WriteMark{};
+  return has_packs || limit <= max_limit_of_empty_store ? limit : PackId{};
 }
 
 // Returns the revision of the write. No offset of record's process is recorded after it.
@@ -104,7 +113,7 @@ Task<Result<StartupFinding>> check_store_at_startup(meta::MetaStore& meta, Shard
   // The position says nothing about another history of the store.
   if (has_same_id && lacks_token) store.distrust_put_marks(required.put_marks.epoch);
   if (has_same_id && !has_recorded_offsets) store.distrust_put_marks(gc_epoch);
-  store.skip_to_pack(select_next_pack_id(previous, has_same_id));
+  store.skip_to_pack(select_next_pack_id(previous, store));
   co_return finding;
 }
 

@@ -16,6 +16,9 @@ struct StoreNodeOptions {
   Duration publish_interval = 500ms;
   // The node publishes its durable offset and its pack list at this interval while they change.
   Duration write_mark_interval = 10s;
+  // Each publication reserves this many further pack ids, of which a pack takes two. Writes wait
+  // for etcd once they are used up, and a change of the node's devices skips the unused ones.
+  uint32_t reserved_pack_id_count = 4096;
   // How long a write waits for etcd to record that this node holds its partition.
   Duration admission_timeout = 2s;
 
