@@ -46,6 +46,7 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | open |
 | [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
+| [A scrub restores unneeded records after a refill or a crash](bugs/scrub-restores-unneeded-records.md) | 2027-01-10 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A draining member hid that stripes depended on one failure domain](bugs/draining-member-hides-domain-dependence.md) | 2027-01-09 | fixed |

@@ -83,6 +83,7 @@ Starvation is the likely cause, but no run on an idle machine has confirmed it.
 - Run 12 restored whole blocks from one intact node to another. All nodes had been killed a second after a cycle, which may have undone the deletion of copies that it had converted into stripes.
 
 Runs 14 and 15 test the alternative, a false `ok`, by their chained wipes, and lost nothing. Their scrubs restored nothing either, so they did not reach the same state.
+[Later runs](../../store/bugs/scrub-restores-unneeded-records.md) reached it, and no reference depended on those records.
 
 **The missed plant of run 12** moves ten timestamps back by 20 ms. The requests of that run were probably too far apart for that to break an order.
 

@@ -1,0 +1,75 @@
+// A repair that overlaps a cycle leaves garbage on fewer than three owners at the health `ok`.
+
+#include <gmock/gmock.h>
+
+#include "gc/gc_cluster.h"
+#include "support/status_matchers.h"
+
+namespace varve::gc {
+namespace {
+
+using store::BlockLayout;
+
+// Two nodes were refilled between the start of a cycle and its sweep. The repair's puts have marked
+// the garbage on them, which the other owners have deleted.
+class RefilledCluster : public GcCluster {
+ public:
+  static constexpr std::array refilled_ids{NodeId{2}, NodeId{3}};
+
+  explicit RefilledCluster(BlockLayout layout) : GcCluster(1, get_test_options(), layout) {
+    EXPECT_OK(put(live_blocks));
+    EXPECT_OK(put(create_objects(200)));
+    const GcEpoch epoch = increment_gc_epoch();
+    for (const NodeId id : get_store_ids()) {
+      const auto observe_epoch = [&]() -> Task<> {
+        find_store(id)->observe_epoch(epoch);
+        co_return;
+      };
+      run(get_store_node(id).call(observe_epoch()));
+    }
+    for (const NodeId id : refilled_ids) EXPECT_OK(wipe_and_restart_node(id));
+    EXPECT_OK(wait_until_repaired());
+    collect_garbage(epoch, live_blocks);
+  }
+
+  uint64_t count_restored_copies() {
+    const auto summary = call(store::scrub_store(get_client_node().get_context()));
+    EXPECT_THAT(summary.value().node_errors, testing::IsEmpty());
+    return summary->restored_copy_count;
+  }
+
+  const Objects live_blocks = create_objects(200);
+};
+
+class UnevenGarbageTest : public testing::TestWithParam<BlockLayout> {};
+
+TEST_P(UnevenGarbageTest, ScrubRestoresTheGarbageOfRefilledNodes) {
+  RefilledCluster cluster(GetParam());
+  EXPECT_EQ(cluster.read_status().under_replicated_partition_count, 0);
+  EXPECT_GT(cluster.count_restored_copies(), 100);
+}
+
+TEST_P(UnevenGarbageTest, NextSweepLeavesNothingToRestore) {
+  RefilledCluster cluster(GetParam());
+  cluster.collect_garbage(cluster.increment_gc_epoch(), cluster.live_blocks);
+  EXPECT_EQ(cluster.count_restored_copies(), 0);
+}
+
+TEST_P(UnevenGarbageTest, LiveBlocksSurviveAnyTwoLossesWithoutAScrub) {
+  for (size_t first_index = 0; first_index < 5; ++first_index) {
+    for (size_t second_index = 0; second_index < first_index; ++second_index) {
+      RefilledCluster cluster(GetParam());
+      const std::vector<NodeId> ids = cluster.get_store_ids();
+      cluster.remove_node(ids[first_index]);
+      cluster.remove_node(ids[second_index]);
+      EXPECT_OK(cluster.read_and_compare(cluster.live_blocks))
+          << "first_index=" << first_index << " second_index=" << second_index;
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, UnevenGarbageTest,
+                         testing::Values(BlockLayout::replicas, BlockLayout::stripes));
+
+}  // namespace
+}  // namespace varve::gc
