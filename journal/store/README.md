@@ -44,7 +44,6 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | open |
 | [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
 | [A scrub restores unneeded records after a refill or a crash](bugs/scrub-restores-unneeded-records.md) | 2027-01-10 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
@@ -53,6 +52,7 @@ Generated by `scripts/index-journal`.
 | [A drain beside a down node throttled the writes of an empty cluster](bugs/draining-node-throttles-writes.md) | 2027-01-09 | fixed |
 | [A third loss was counted as the first, and the health was `ok`](bugs/empty-node-completes-repair.md) | 2027-01-09 | fixed |
 | [A repaired loss after an ended outage stopped expiry](bugs/ended-outage-stops-expiry.md) | 2027-01-09 | fixed |
+| [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | fixed |
 | [Failed starts used up the pack numbers](bugs/failed-starts-use-up-pack-numbers.md) | 2027-01-09 | fixed |
 | [Small reads of a fragmented write took gigabytes](bugs/fragmented-reads-exhaust-memory.md) | 2027-01-09 | fixed |
 | [A full cluster with three repaired losses stopped expiring](bugs/full-cluster-counts-as-outage.md) | 2027-01-09 | fixed |

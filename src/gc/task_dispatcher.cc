@@ -140,8 +140,8 @@ void TaskDispatcher::queue_if_needed(Entry& entry) {
   if (entry.state != TaskState::idle || std::ranges::none_of(members_, needs_task)) return;
   entry.state = TaskState::queued;
   // A long task that is repeated last leaves the other workers idle. A failed walk still goes last,
-  // so that one outage does not use up its attempts.
-  const bool is_interrupted = entry.has_started && entry.failure_count == 0;
+  // so that one outage does not use up its attempts. An earlier controller may have started it.
+  const bool is_interrupted = (entry.has_started || entry.is_finished) && entry.failure_count == 0;
   queue_.insert(is_interrupted ? queue_.begin() : queue_.end(), &entry);
 }
 
@@ -185,12 +185,12 @@ Task<> TaskDispatcher::run_worker(Member& worker, Entry* adopted_entry) {
 Task<> TaskDispatcher::run_attempt(Member& worker, Entry& entry, GcTaskRequest request) {
   entry.state = TaskState::running;
   entry.has_started = true;
-  const Result<GcTaskResponse> response = co_await poll_task(worker, request);
+  const Result<GcTaskResponse> response = co_await poll_task(worker, entry, request);
   entry.state = TaskState::idle;
-  if (response.ok()) {
-    record_response(entry, request, *response);
-  } else {
+  if (!response.ok()) {
     record_failure(worker, response.status());
+  } else if (response->is_finished()) {
+    record_response(entry, request, *response);
   }
   queue_if_needed(entry);
   has_changed_.notify_all();
@@ -201,14 +201,33 @@ Task<> TaskDispatcher::run_attempt(Member& worker, Entry& entry, GcTaskRequest r
   }
 }
 
-Task<Result<GcTaskResponse>> TaskDispatcher::poll_task(const Member& worker,
+Task<Result<GcTaskResponse>> TaskDispatcher::poll_task(const Member& worker, Entry& entry,
                                                        const GcTaskRequest& request) {
   while (true) {
     Result<GcTaskResponse> response = co_await context_.rpc.call_with_message<GcTaskResponse>(
         worker.address, run_task_method, request, options_.request_timeout);
     if (!response.ok() || response->is_finished()) co_return response;
     if (nodes_.is_lost(worker.id)) co_return absl::UnavailableError("it was declared lost");
+    // The worker's next task replaces this one.
+    if (decide_to_abandon(entry, request)) co_return response;
   }
+}
+
+// A repetition for one node takes as long as one for all, so finishing this attempt first would
+// gain nothing. It is given up for that only once, or a node that keeps restarting would stop all.
+bool TaskDispatcher::decide_to_abandon(Entry& entry, const GcTaskRequest& request) {
+  bool needs_repetition = false, has_receiver = false;
+  for (const Member& member : members_) {
+    const auto receiver =
+        std::ranges::find(request.subscriptions(), member.address, &GcSubscription::address);
+    if (receiver != request.subscriptions().end() &&
+        (!member.subscription || member.subscription->id() == receiver->id())) {
+      has_receiver = true;
+    } else {
+      needs_repetition |= member.subscription && member.missing_task_ids.contains(entry.task.id);
+    }
+  }
+  return needs_repetition && (!has_receiver || !std::exchange(entry.was_abandoned, true));
 }
 
 void TaskDispatcher::record_response(Entry& entry, const GcTaskRequest& request,

@@ -27,6 +27,7 @@ class TaskDispatcher {
     MarkTask task;
     TaskState state = TaskState::idle;
     bool has_started = false;
+    bool was_abandoned = false;
     bool is_finished = false;  // Some attempt has walked it and saved its findings.
     size_t failure_count = 0;
   };
@@ -53,7 +54,9 @@ class TaskDispatcher {
   Entry* adopt_task(Member& worker);
   Task<> run_worker(Member& worker, Entry* adopted_entry);
   Task<> run_attempt(Member& worker, Entry& entry, GcTaskRequest request);
-  Task<Result<GcTaskResponse>> poll_task(const Member& worker, const GcTaskRequest& request);
+  Task<Result<GcTaskResponse>> poll_task(const Member& worker, Entry& entry,
+                                         const GcTaskRequest& request);
+  bool decide_to_abandon(Entry& entry, const GcTaskRequest& request);
   void record_response(Entry& entry, const GcTaskRequest& request, const GcTaskResponse& response);
   bool is_awaited(const Member& member) const;
   Task<> wait_while(std::function<bool()> predicate);

@@ -98,8 +98,9 @@ TEST_P(GcRestartTest, FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel)
   const Duration baseline_duration = measure_cycle(0, {});
   const uint64_t baseline_bytes = read_bytes_after_compaction();
   get_client_node().get_runtime().spawn(sample_stored_bytes());
-  for (int cycle_index = 0; cycle_index < 8; ++cycle_index) {
-    half_index = cycle_index / 4;
+  // History expires in steps, which cause a peak about every five cycles. Each half needs one.
+  for (int cycle_index = 0; cycle_index < 16; ++cycle_index) {
+    half_index = cycle_index / 8;
     EXPECT_LT(measure_cycle(4, baseline_duration / 5) / 1ms, 2 * baseline_duration / 1ms);
     EXPECT_GE(read_record().last_summary().swept_node_count(), 4);
     const uint64_t stored_bytes = read_bytes_after_compaction();

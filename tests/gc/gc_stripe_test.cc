@@ -392,10 +392,15 @@ TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
   }
 }
 
-// One collector reaches too few members, and retries after the other four have finished.
+// One collector reaches too few members, and retries after most others have finished.
 bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool restarts_node,
                           const GcRequests& requests = {}) {
-  const std::vector<NodeId> ids = cluster.get_store_ids();
+  // A peer of that collector may retry its own stripe too. With two, most nodes would be retrying.
+  std::vector<NodeId> ids = cluster.get_store_ids();
+  std::ranges::partition(ids, [&](NodeId id) {
+    return std::ranges::count(store::list_assigned_groups(cluster.read_table(), id, {}),
+                              cluster.locator.fragment_id.stripe_id.group_index) > 0;
+  });
   for (const NodeId id : ids) {
     uint64_t& capacity_bytes = cluster.get_store_host(id).get_disk().get_options().capacity_bytes;
     const store::StoreUsage usage = cluster.find_store(id)->get_usage();
@@ -413,8 +418,13 @@ bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool r
     EXPECT_OK(cluster.restart_node(ids[2]));
     cluster.run_for(5s);
   }
-  for (const NodeId id : std::span(ids).subspan(1, 3))
-    cluster.get_network().partition(cluster.get_store_host(ids[0]), cluster.get_store_host(id));
+  // Otherwise the timeouts of the first pass use up the time for retries, and only retries are cut.
+  cluster.get_network().get_options().connect_timeout = 10ms;
+  for (const NodeId id : std::span(ids).subspan(1, 3)) {
+    simulator::Host &collector = cluster.get_store_host(ids[0]), &peer = cluster.get_store_host(id);
+    cluster.get_network().partition(collector, peer);
+    cluster.get_network().reset_connections({&collector, &peer});
+  }
   may_finish_marking = true;
   const GcSummary summary = cluster.run(cycle.wait_for_value()).value().last_summary();
   cluster.get_network().unblock_all();

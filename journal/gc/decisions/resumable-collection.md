@@ -66,7 +66,7 @@ duplicates. Each row is one cycle. `bench/collection` does the same on one machi
 | the controller and another node killed twice each, 15 s apart | | | 139 s, or 1.9 times |
 
 In the second, two restarted nodes kept the garbage of 735 and 2,151 of their 2,458 partitions, because their peers had not finished
-comparing. In the simulator, `GcRestartTest` requires eight such cycles in a row to stay within twice the quiet time.
+comparing. In the simulator, `GcRestartTest` requires sixteen such cycles in a row to stay within twice the quiet time.
 
 ## The run that filled its cluster
 
