@@ -28,6 +28,7 @@ int main(int argument_count, char** arguments) {
   varve::cli::add_cluster_commands(command_line);
   varve::cli::add_node_commands(command_line);
   varve::cli::add_gateway_command(command_line);
+  varve::cli::add_vhost_commands(command_line);
   varve::cli::add_image_commands(command_line);
   varve::cli::add_history_commands(command_line, varve::cli::add_disk_commands(command_line));
   varve::cli::add_group_history_commands(command_line,

@@ -56,6 +56,9 @@ The linked entry says what happens without the rule. A row without a rule contin
 | The gateway resumes its attachment, and each request is applied once. | `nbd.resume_attachment` | `nbd`: `ResumptionKeepsFencedClientFromOverwriting` | [nbd-and-gateway](../gateway/decisions/nbd-and-gateway.md) |
 | | `disk.skip_applied_requests` | `disk`: `ResentRequestIsAppliedOnce` | [disk-server](decisions/disk-server.md) |
 | | `nbd.stop_after_refused_write` | `nbd`: `RefusedWriteIsNeverAcknowledgedAfterResend` | [nbd-and-gateway](../gateway/decisions/nbd-and-gateway.md) |
+| A vhost-user guest's requests are resent in the order of their numbers. | `vhost.replay_waits_for_all_queues` | `vhost`: `ReplaysInTheOrderOfNumbersOnceEveryQueueHasStarted` | [vhost-user](../gateway/decisions/vhost-user.md) |
+| A request that the guest has seen complete is not resent. | `vhost.recovery_finishes_completion` | `vhost`: `InterruptedCompletionIsReplayedUnlessTheGuestCanSeeIt` | [vhost-user](../gateway/decisions/vhost-user.md) |
+| A refused write is retried under a new number. | `vhost.refused_write_loses_its_number` | `vhost`: `RefusedWriteGetsANewNumberAlsoAfterACrash` | [vhost-user](../gateway/decisions/vhost-user.md) |
 | After a newer writer, a shared disk takes a write only from a connected client. | `disk.shared_write_needs_connected_client` | `disk`: `DelayedWriteOfAClosedConnectionNeverReplacesNewerData` | [attachments-and-grants](../gateway/decisions/attachments-and-grants.md) |
 | After a newer attachment has opened, any disk does. | `disk.older_write_needs_connected_client` | `disk`: `AbandonedWriteIsNotAppliedBetweenTwoReadsOfASuccessor` | [abandoned-write-surfaces-between-reads](bugs/abandoned-write-surfaces-between-reads.md) |
 | A probe that can send no byte fails. | `nbd.probe_needs_output` | `disk`: `WriteIsNotAppliedAfterAProbeThatSentNoByte` | [abandoned-write-on-shared-disk](bugs/abandoned-write-on-shared-disk.md) |

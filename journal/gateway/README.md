@@ -16,6 +16,7 @@ Generated by `scripts/index-journal`.
 | [Multiplexing, home nodes and the gateway's ticks](decisions/multiplexing.md) | 2027-01-08 | current |
 | [The NBD server and the gateway](decisions/nbd-and-gateway.md) | 2027-01-08 | current |
 | [The gateway's own request path](decisions/request-path.md) | 2027-01-10 | current |
+| [vhost-user-blk in the gateway](decisions/vhost-user.md) | 2027-01-10 | current |
 
 ## Measurements
 

@@ -130,6 +130,7 @@ void add_renew_command(CommandLine& command_line, CLI::App& cluster_group);
 void add_etcd_recovery_commands(CommandLine& command_line, CLI::App& cluster_group);
 void add_node_commands(CommandLine& command_line);
 void add_gateway_command(CommandLine& command_line);
+void add_vhost_commands(CommandLine& command_line);
 void add_reconnect_command(CommandLine& command_line, CLI::App& disk_group);
 void add_attachment_commands(CommandLine& command_line, CLI::App& disk_group);
 void add_image_commands(CommandLine& command_line);

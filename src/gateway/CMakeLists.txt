@@ -1,1 +1,1 @@
-varve_add_library(varve_gateway_compat varve_nbd)
+varve_add_library(varve_gateway_compat varve_nbd varve_vhost)

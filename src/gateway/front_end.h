@@ -23,11 +23,12 @@ struct ClientRequest {
 // the RequestForwarder. Thread: the event loop of the gateway.
 class FrontEnd {
  public:
-  // Of a pending write. It is valid until the calling task suspends.
-  virtual ByteSpan get_payload(uint64_t number) = 0;
-  // Returns where the data of a read must be stored. The next of these calls is complete_request
-  // for that read, or cancel_read_reply.
-  virtual MutableByteSpan begin_read_reply(uint64_t number) = 0;
+  // The contiguous bytes of a pending write's payload from offset on, at least one. They are valid
+  // until the calling task suspends.
+  virtual ByteSpan get_payload(uint64_t number, uint32_t offset) = 0;
+  // Returns the ranges that take the data of a read, none of which is empty. They are valid until
+  // complete_request for that read, or cancel_read_reply, which precede the next call.
+  virtual std::span<const MutableByteSpan> begin_read_reply(uint64_t number) = 0;
   virtual void cancel_read_reply() = 0;
   // Once it returns, no later gateway process forwards a write whose status is an error. That write
   // would count as applied as soon as a later one has been.

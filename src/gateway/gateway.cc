@@ -32,7 +32,7 @@ Gateway::Gateway(Runtime& runtime, GatewayOptions options)
       server_({{.runtime = runtime,
                 .provider = *this,
                 .run_session = std::bind_front(&Gateway::start_session, this),
-                .close_connections = std::bind_front(&Gateway::close_connections, this),
+                .handle_export_option = std::bind_front(&Gateway::handle_export_option, this),
                 .unblock_origins = std::bind_front(&OriginTable::unblock_origins, &origins_)}},
               nullptr, router_.get_options().front_end) {}
 
@@ -60,6 +60,9 @@ void Gateway::keep_connections(UringRuntime& runtime, std::string keeper_name,
         origins_.end_recovery();
         floors_.set_recovering(false);
       });
+  if (Result<VhostDirectory> directory = VhostDirectory::find(address_); directory.ok())
+    vhost_server_.emplace(VhostFrontEnd::Services{router_, origins_, floors_},
+                          *std::move(directory));
 }
 
 void Gateway::keep_origins(std::shared_ptr<OriginStore> store, std::vector<OriginRecord> records) {
@@ -147,12 +150,22 @@ Task<Status> Gateway::run_session(ClientLink& link, GatewayAttachment& attachmen
   co_return status;
 }
 
+Task<Status> Gateway::handle_export_option(nbd::NbdOption option, std::string export_name) {
+  if (option == nbd::NbdOption::varve_close_connections)
+    co_return co_await close_connections(std::move(export_name));
+  if (!vhost_server_) co_return absl::UnimplementedError("this gateway does not serve vhost-user");
+  if (option == nbd::NbdOption::varve_remove_vhost_socket)
+    co_return vhost_server_->remove_socket(export_name);
+  co_return co_await vhost_server_->add_socket(std::move(export_name));
+}
+
 Task<Status> Gateway::close_connections(std::string export_name) {
+  const bool has_vhost_guest = vhost_server_ && co_await vhost_server_->refresh_sizes(export_name);
   IntrusiveList<OpenSession> closing_sessions;
   sessions_.remove_and_dispose_if(
       [&](const OpenSession& entry) { return entry.export_name == export_name; },
       [&](OpenSession* entry) { closing_sessions.push_back(*entry); });
-  if (closing_sessions.empty()) {
+  if (closing_sessions.empty() && !has_vhost_guest) {
     co_return make_error(StatusCode::kNotFound, "no client of this gateway has '{}' open",
                          export_name);
   }

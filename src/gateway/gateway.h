@@ -7,12 +7,13 @@
 #include "gateway/keeper_client.h"
 #include "gateway/nbd_front_end.h"
 #include "gateway/origin_table.h"
+#include "gateway/vhost_server.h"
 #include "nbd/nbd_server.h"
 
 namespace varve::gateway {
 
-// An NBD server for the hypervisor, without TLS, that hides the failure of a disk's owner from its
-// clients. Thread: one event loop.
+// An NBD and vhost-user server for the hypervisor, without TLS, that hides the failure of a disk's
+// owner from its clients. Thread: one event loop.
 class Gateway : private exports::ExportProvider {
  public:
   Gateway(Runtime& runtime, GatewayOptions options);
@@ -25,6 +26,7 @@ class Gateway : private exports::ExportProvider {
   //
   // Makes client connections outlast this process, and resumes those of the previous gateway that
   // had the same keeper_name. The records of the clients' origins are files in state_directory.
+  // A gateway on a Unix socket then also serves vhost-user.
   void keep_connections(UringRuntime& runtime, std::string keeper_name,
                         const std::filesystem::path& state_directory);
   // Connections end with this gateway. records are those that the previous one has left in store.
@@ -44,6 +46,7 @@ class Gateway : private exports::ExportProvider {
   // Returns an error with which every request of the connection must fail.
   Task<Status> join_kept_session(ReplayBuffer& buffer, nbd::ExportChoice join);
   Task<Status> run_session(ClientLink& link, GatewayAttachment& attachment);
+  Task<Status> handle_export_option(nbd::NbdOption option, std::string export_name);
   Task<Status> close_connections(std::string export_name);
   Task<Result<std::unique_ptr<GatewayAttachment>>> open_session(exports::AttachRequest request);
 
@@ -61,6 +64,7 @@ class Gateway : private exports::ExportProvider {
   nbd::NbdServer server_;
   TaskGroup resumed_sessions_;
   std::optional<KeeperClient> keeper_;
+  std::optional<VhostServer> vhost_server_;
 };
 
 }  // namespace varve::gateway

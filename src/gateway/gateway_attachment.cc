@@ -55,6 +55,7 @@ GatewayAttachment::GatewayAttachment(GatewayRouter& router, ClientOrigin origin,
 GatewayAttachment::~GatewayAttachment() {
   tasks_.cancel_all();
   connection_tasks_.cancel_all();
+  next_connection_.set_value(absl::CancelledError("the session has ended"));
   router_.set_pending(route_, false, runtime_.get_monotonic_time());
   if (!final_error_.ok()) router_.get_metrics().failed_attachment_count.Decrement();
   set_tracker(nullptr);  // It reports a loss before handle_end_ is called.
@@ -69,6 +70,11 @@ GatewayAttachment::~GatewayAttachment() {
 void GatewayAttachment::set_address_recorder(std::function<void(std::string_view)> record_address) {
   record_address_ = std::move(record_address);
   if (record_address_ && route_.server != nullptr) record_address_(route_.server->get_address());
+}
+
+Future<Status> GatewayAttachment::replace_connection() {
+  forwarder_.abandon_connection();
+  return next_connection_;
 }
 
 Status GatewayAttachment::check_resumed_export(const exports::ExportInfo& info) {
@@ -89,6 +95,8 @@ void GatewayAttachment::adopt_connection(nbd::OpenedExport opened) {
   successor_index_ = 0;
   first_failed_check_time_.reset();
   does_check_restart_requests_ = info_.is_read_only || opened.may_be_relayed;
+  handle_size_(opened.info.size_bytes);
+  std::exchange(next_connection_, {}).set_value({});
   forwarder_.use_connection(std::move(opened));
   OwnerConnection& connection = *forwarder_.get_connection();
   connection_tasks_.spawn(abandon_connection_after(connection.wait_until_closed()));
@@ -234,6 +242,7 @@ Task<> GatewayAttachment::maintain_connection() {
   spdlog::error("failing all requests of export={} reason=\"{}\"", info_.canonical_name,
                 final_error_);
   connection_tasks_.cancel_all();
+  next_connection_.set_value(final_error_);
   forwarder_.fail_all_requests(final_error_);
   route_.unlink();
   router_.get_metrics().failed_attachment_count.Increment();

@@ -27,6 +27,12 @@ class GatewayAttachment final : public exports::Session {
   // record_address gets the address of the present server, if there is one, and of each later one.
   // It may be empty.
   void set_address_recorder(std::function<void(std::string_view)> record_address);
+  // handle_size gets the disk's size from each later connection, before that has a request.
+  void set_size_handler(std::function<void(uint64_t size_bytes)> handle_size) {
+    handle_size_ = std::move(handle_size);
+  }
+  // The result is set once there is another connection, or there can be none.
+  Future<Status> replace_connection();
 
   const ClientOrigin& get_origin() const { return origin_; }
   // handle_end is called by the destructor, or with false after the detachment that it starts.
@@ -61,6 +67,8 @@ class GatewayAttachment final : public exports::Session {
   const std::string former_address_;
   std::function<void(std::string_view)> record_address_;
   std::function<void(bool is_suspended)> handle_end_ = [](bool) {};
+  std::function<void(uint64_t size_bytes)> handle_size_ = [](uint64_t) {};
+  Future<Status> next_connection_;
   Status final_error_;
   bool is_suspended_ = false;
   Future<Status> close_reason_;

@@ -241,11 +241,12 @@ Task<Status> NbdFrontEnd::wait_while_space_is_held(uint64_t output_position) {
   co_return Status();
 }
 
-MutableByteSpan NbdFrontEnd::begin_read_reply(uint64_t number) {
+std::span<const MutableByteSpan> NbdFrontEnd::begin_read_reply(uint64_t number) {
   const NbdRequestHeader& header = buffer_.get_header(number);
-  return buffer_.begin_reply(
+  read_destination_ = buffer_.begin_reply(
       encoder_.encode_data_header(header.cookie, header.offset, header.length).get_bytes(),
       header.length);
+  return {&read_destination_, 1};
 }
 
 void NbdFrontEnd::cancel_read_reply() {

@@ -55,8 +55,10 @@ class NbdFrontEnd final : private FrontEnd,
   Task<> watch_slow_client();
   Task<Status> wait_while_space_is_held(uint64_t output_position);
 
-  ByteSpan get_payload(uint64_t number) override { return buffer_.get_payload(number); }
-  MutableByteSpan begin_read_reply(uint64_t number) override;
+  ByteSpan get_payload(uint64_t number, uint32_t offset) override {
+    return buffer_.get_payload(number).subspan(offset);
+  }
+  std::span<const MutableByteSpan> begin_read_reply(uint64_t number) override;
   void cancel_read_reply() override;
   void complete_request(uint64_t number, const Status& status) override;
   void complete_block_status(uint64_t number,
@@ -94,6 +96,7 @@ class NbdFrontEnd final : private FrontEnd,
   uint64_t awaited_size_ = 0;  // The next request waits for this much.
   Condition has_output_;
   Condition has_progress_;  // A request is complete, output is sent, or space is acquired.
+  MutableByteSpan read_destination_;
   // Those that were ready while the data of a read was arriving, by number.
   std::vector<std::pair<uint64_t, Buffer>> postponed_replies_;
 

@@ -39,6 +39,8 @@ class OriginTable {
   // Deletes the revoked attachments of the exports of a disk, except those whose clients are
   // connected. An empty origin selects all. Returns the origin of each.
   Task<Result<std::vector<std::string>>> unblock_origins(std::string disk_name, std::string origin);
+  // Detaches a session that no record lists.
+  void discard_export(nbd::OpenedExport opened);
 
  private:
   using SessionKey = std::pair<DiskId, SessionId>;
@@ -72,7 +74,6 @@ class OriginTable {
                                                     std::string export_name);
   Task<Result<bool>> is_revoked(Candidate candidate);
   Task<exports::Floor> read_former_floor(RecordedAttachment attachment);
-  void discard_export(nbd::OpenedExport opened);
 
   // Returns the id of the record that now lists session.
   uint64_t add_session(GatewayAttachment& session, std::vector<std::string> export_names);

@@ -62,7 +62,7 @@ OwnerConnection::OwnerConnection(nbd::OpenedExport opened)
 
 void OwnerConnection::set_listener(Listener* listener) {
   listener_ = listener;
-  data_destination_ = nullptr;
+  data_destinations_ = {};
   channel_.set_source(listener);
 }
 
@@ -93,10 +93,18 @@ size_t OwnerConnection::consume_input(ByteSpan bytes) {
 }
 
 ByteSpan OwnerConnection::consume_read_data(ByteSpan bytes) {
-  const size_t size = std::min(bytes.size(), missing_data_size_);
+  const bool is_discarded = data_destinations_.empty();
+  const size_t size =
+      std::min(bytes.size(),
+               is_discarded ? missing_data_size_ : data_destinations_[0].size() - filled_size_);
   missing_data_size_ -= size;
-  if (data_destination_ == nullptr) return bytes.subspan(size);
-  data_destination_ = copy_bytes(bytes.first(size), data_destination_);
+  if (is_discarded) return bytes.subspan(size);
+  copy_bytes(bytes.first(size), data_destinations_[0].data() + filled_size_);
+  filled_size_ += size;
+  if (filled_size_ == data_destinations_[0].size()) {
+    data_destinations_ = data_destinations_.subspan(1);
+    filled_size_ = 0;
+  }
   if (missing_data_size_ == 0) {
     const Status status = deliver_reply({.cookie = data_cookie_, .type = NbdChunk::offset_data});
     if (!status.ok()) close(status);
@@ -147,9 +155,9 @@ Status OwnerConnection::apply_message(ByteSpan message) {
   data_cookie_ = reply.cookie;
   if (listener_ == nullptr) return {};
   VARVE_ASSIGN_OR_RETURN(
-      const MutableByteSpan destination,
+      data_destinations_,
       listener_->begin_read_data(reply.cookie, reader.read<nbd::Big64>(), missing_data_size_));
-  data_destination_ = destination.data();
+  filled_size_ = 0;
   return {};
 }
 

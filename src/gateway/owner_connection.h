@@ -22,9 +22,11 @@ class OwnerConnection final : private nbd::ChannelSink {
   // An error of these methods ends the connection. They must not destroy it.
   class Listener : public nbd::ChannelSource {
    public:
-    // Returns where size bytes of a read's data go. handle_reply follows once they have arrived.
-    virtual Result<MutableByteSpan> begin_read_data(uint64_t cookie, uint64_t offset,
-                                                    uint32_t size) = 0;
+    // Returns the ranges for size bytes of a read's data. handle_reply follows once they have
+    // arrived.
+    virtual Result<std::span<const MutableByteSpan>> begin_read_data(uint64_t cookie,
+                                                                     uint64_t offset,
+                                                                     uint32_t size) = 0;
     virtual Status handle_reply(const OwnerReply& reply) = 0;
 
    protected:
@@ -64,9 +66,10 @@ class OwnerConnection final : private nbd::ChannelSink {
   nbd::Channel& channel_;
   Listener* listener_ = nullptr;
   const bool has_floors_;
-  // Of the read whose data is arriving. The destination is null if that is discarded.
+  // Of the read whose data is arriving. It is discarded if there is no destination.
   size_t missing_data_size_ = 0;
-  std::byte* data_destination_ = nullptr;
+  std::span<const MutableByteSpan> data_destinations_;
+  size_t filled_size_ = 0;  // Of the first destination.
   uint64_t data_cookie_ = 0;
   std::string partial_message_;  // A reply, or the header of a read's data.
   Status status_;

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "exports/attachment_name.h"
+#include "gateway/stored_address.h"
 #include "runtime/uring_queue.h"
 
 namespace varve::gateway {
@@ -66,7 +67,7 @@ struct ReplayBuffer::Header {
   RequestNumberBounds number_bounds;
   // Only requests below it can have a mark; other bytes are a client's unchecked input.
   uint64_t first_unparsed_number = 0;
-  std::array<char, 512> server_address{};  // A hint.
+  StoredAddress server_address = {};
   uint64_t resumption_secret = 0;
   SessionState session_state = SessionState::open;
   AttachmentId joined_attachment_id{};  // Zero from cluster version 2, which has no joins.
@@ -180,18 +181,10 @@ nbd::ExportChoice ReplayBuffer::get_choice() const {
 
 bool ReplayBuffer::has_named_attachment() const { return header_->has_named_attachment; }
 
-std::string ReplayBuffer::get_server_address() const { return header_->server_address.data(); }
+std::string ReplayBuffer::get_server_address() const { return header_->server_address.load(); }
 
-// The string is empty until the last store.
 void ReplayBuffer::set_server_address(std::string_view address) {
-  auto& stored_address = header_->server_address;
-  stored_address[0] = 0;
-  if (address.empty() || address.size() >= stored_address.size()) return;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  address.copy(&stored_address[1], address.size(), 1);
-  stored_address[address.size()] = 0;
-  std::atomic_signal_fence(std::memory_order_seq_cst);
-  stored_address[0] = address[0];
+  header_->server_address.store(address);
 }
 
 ReplayBuffer::State& ReplayBuffer::get_state() const {

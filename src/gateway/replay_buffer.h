@@ -43,7 +43,7 @@ class ReplayBuffer {
   // Does not map memory_file.
   static SessionState read_session_state(const FileDescriptor& memory_file);
   void set_session_state(SessionState state);
-  // The node that last served the attachment, or empty. An address above 511 bytes is not stored.
+  // The node that last served the attachment, or empty.
   std::string get_server_address() const;
   void set_server_address(std::string_view address);
 

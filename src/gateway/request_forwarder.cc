@@ -169,13 +169,14 @@ bool RequestForwarder::write_output(nbd::FrameQueue& frame, size_t max_size) {
   while (is_connection_usable_) {
     const size_t free_size = end_size - frame.get_size();
     if (unsent_payload_size_ > 0) {
-      const ByteSpan rest = front_end_->get_payload(writes_[sent_write_count_].request.number)
-                                .last(unsent_payload_size_);
+      if (free_size == 0) return true;
+      const ClientRequest& write = writes_[sent_write_count_].request;
+      const ByteSpan rest =
+          front_end_->get_payload(write.number, write.length - unsent_payload_size_);
       const ByteSpan piece = rest.first(std::min(rest.size(), free_size));
       frame.append_borrowed(piece);
       unsent_payload_size_ -= piece.size();
-      if (unsent_payload_size_ > 0) return true;
-      ++sent_write_count_;
+      if (unsent_payload_size_ == 0) ++sent_write_count_;
     } else if (unsent_slot_indexes_.empty() && !can_start_write()) {
       break;
     } else if (free_size < min_output_size) {
@@ -222,8 +223,9 @@ RequestForwarder::PendingQuery* RequestForwarder::find_sent_query(uint64_t cooki
   return is_sent ? &queries_[slot_index] : nullptr;
 }
 
-Result<MutableByteSpan> RequestForwarder::begin_read_data(uint64_t cookie, uint64_t offset,
-                                                          uint32_t size) {
+Result<std::span<const MutableByteSpan>> RequestForwarder::begin_read_data(uint64_t cookie,
+                                                                           uint64_t offset,
+                                                                           uint32_t size) {
   const PendingQuery* query = find_sent_query(cookie);
   if (query == nullptr || query->request.command != NbdCommand::read ||
       query->request.offset != offset || query->request.length != size)

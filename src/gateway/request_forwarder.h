@@ -86,7 +86,8 @@ class RequestForwarder final : private OwnerConnection::Listener {
   void append_write_header(nbd::FrameQueue& frame);
   void append_query(nbd::FrameQueue& frame);
 
-  Result<MutableByteSpan> begin_read_data(uint64_t cookie, uint64_t offset, uint32_t size) override;
+  Result<std::span<const MutableByteSpan>> begin_read_data(uint64_t cookie, uint64_t offset,
+                                                           uint32_t size) override;
   Status handle_reply(const OwnerReply& reply) override;
   Status handle_write_reply(const OwnerReply& reply);
   Status handle_query_reply(const OwnerReply& reply);

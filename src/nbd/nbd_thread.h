@@ -21,11 +21,10 @@ struct NbdThread {
   // Returns the NBD addresses of the cluster's servers, for gateways. It may be empty.
   std::function<std::vector<std::string>()> list_server_addresses;
 
-  // The hooks of a gateway. The first serves a ForwardedSession. The second closes the
-  // connections to an export once they are idle, and fails if it has none. The third serves `disk
-  // unblock`.
+  // The hooks of a gateway. The first serves a ForwardedSession. The second serves `disk reconnect`
+  // and `vhost`, whose options have only an export name. The third serves `disk unblock`.
   std::function<Task<Status>(NbdConnection&, ExportChoice, exports::Session&)> run_session;
-  std::function<Task<Status>(std::string export_name)> close_connections;
+  std::function<Task<Status>(NbdOption, std::string export_name)> handle_export_option;
   std::function<Task<Result<std::vector<std::string>>>(std::string disk_name, std::string origin)>
       unblock_origins;
 };

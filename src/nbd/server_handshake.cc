@@ -205,9 +205,11 @@ Task<Status> ServerHandshake::handle_option(const NbdThread& thread, Buffer data
     case NbdOption::varve_claim_home:
       co_return handle_claim_home(data);
     case NbdOption::varve_close_connections:
-      if (!thread.close_connections)
+    case NbdOption::varve_add_vhost_socket:
+    case NbdOption::varve_remove_vhost_socket:
+      if (!thread.handle_export_option)
         co_return absl::UnimplementedError("this server is no gateway");
-      co_return co_await thread.close_connections(std::string(to_string_view(data)));
+      co_return co_await thread.handle_export_option(option_, std::string(to_string_view(data)));
     case NbdOption::varve_identify:
       co_return check_cluster_id(options_.cluster_id, to_string_view(data));
     case NbdOption::varve_ping:

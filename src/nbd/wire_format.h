@@ -95,6 +95,8 @@ enum class NbdOption : uint32_t {
   varve_join = 0x56560009,
   varve_origin = 0x5656000a,
   varve_unblock = 0x5656000b,
+  varve_add_vhost_socket = 0x5656000c,
+  varve_remove_vhost_socket = 0x5656000d,
 };
 
 inline constexpr uint32_t nbd_option_error_bit = 1U << 31;

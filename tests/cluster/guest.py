@@ -74,10 +74,28 @@ class GuestFiles:
                     self.root_image_path, "128M")
 
 
-class Guest:
-    """A running guest whose root disk is an export of a gateway. I/O errors reach the guest."""
+def list_nbd_arguments(gateway_path, export_name):
+    return ["-blockdev", "driver=nbd,node-name=root,server.type=unix,"
+            f"server.path={gateway_path},export={export_name},discard=unmap",
+            "-device", "virtio-blk-pci,drive=root,werror=report,rerror=report"]
 
-    def __init__(self, files, gateway_path, export_name):
+
+def list_vhost_arguments(socket_path):
+    return ["-smp", "2", "-object", "memory-backend-memfd,id=memory,size=256M,share=on",
+            "-machine", "memory-backend=memory",
+            "-chardev", f"socket,id=root,path={socket_path},reconnect=1",
+            "-device", "vhost-user-blk-pci,chardev=root"]
+
+
+class Guest:
+    """A running guest. I/O errors reach it.
+
+    Its root disk is an export of a gateway, or without export_name a vhost-user socket.
+    """
+
+    def __init__(self, files, socket_path, export_name=None):
+        disk_arguments = (list_nbd_arguments(socket_path, export_name) if export_name
+                          else list_vhost_arguments(socket_path))
         console, qemu_console = socket.socketpair()
         console.settimeout(TIMEOUT)
         with console, qemu_console:
@@ -86,10 +104,7 @@ class Guest:
                 ["qemu-system-x86_64", "-accel", "tcg", "-m", "256", "-nodefaults", "-no-reboot",
                  "-display", "none", "-serial", "stdio", "-kernel", files.kernel_path,
                  "-initrd", files.initramfs_path,
-                 "-append", "console=ttyS0 quiet panic=-1 no_timer_check",
-                 "-blockdev", "driver=nbd,node-name=root,server.type=unix,"
-                 f"server.path={gateway_path},export={export_name},discard=unmap",
-                 "-device", "virtio-blk-pci,drive=root,werror=report,rerror=report"],
+                 "-append", "console=ttyS0 quiet panic=-1 no_timer_check", *disk_arguments],
                 stdin=qemu_console, stdout=qemu_console)
 
     def __enter__(self):

@@ -11,7 +11,8 @@ foreach(source ${fuzzer_sources})
   add_executable(${target} ${source})
   target_compile_options(${target} PRIVATE -fsanitize=fuzzer)
   target_link_options(${target} PRIVATE -fsanitize=fuzzer)
-  target_link_libraries(${target} PRIVATE varve_test_support varve_api varve_disk_service varve_nbd)
+  target_link_libraries(${target} PRIVATE varve_test_support varve_api varve_disk_service varve_nbd
+                                          varve_vhost)
 
   file(GLOB seeds CONFIGURE_DEPENDS seeds/${name}/*)
   set(arguments -seed=1 -runs=20000 -max_total_time=10 -malloc_limit_mb=256)

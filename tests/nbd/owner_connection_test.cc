@@ -48,10 +48,13 @@ class OwnerConnectionTest : public testing::Test, protected OwnerConnection::Lis
   }
 
   bool write_output(nbd::FrameQueue& /*frame*/, size_t /*max_size*/) override { return false; }
-  Result<MutableByteSpan> begin_read_data(uint64_t /*cookie*/, uint64_t /*offset*/,
-                                          uint32_t size) override {
+  Result<std::span<const MutableByteSpan>> begin_read_data(uint64_t /*cookie*/, uint64_t /*offset*/,
+                                                           uint32_t size) override {
     data_.assign(size, '?');
-    return std::as_writable_bytes(std::span(data_));
+    const MutableByteSpan bytes = std::as_writable_bytes(std::span(data_));
+    destinations_ = {bytes.first(1)};
+    if (size > 1) destinations_.push_back(bytes.subspan(1));
+    return destinations_;
   }
   Status handle_reply(const OwnerReply& reply) override {
     replies_.push_back(fmt::format("{} '{}' data={} floor={} extent_count={}", reply.cookie,
@@ -68,6 +71,7 @@ class OwnerConnectionTest : public testing::Test, protected OwnerConnection::Lis
   std::unique_ptr<nbd::Channel> owner_;
   std::optional<OwnerConnection> connection_;
   std::string data_;
+  std::vector<MutableByteSpan> destinations_;
   std::vector<std::string> replies_;
 };
 

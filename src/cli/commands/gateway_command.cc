@@ -22,7 +22,6 @@ namespace {
 
 // The kernel closes the listener of a killed gateway only after the process has ended.
 constexpr Duration listen_timeout = 1s;
-constexpr Duration reconnect_timeout = 90s;
 
 struct GatewayArguments {
   std::string address;
@@ -35,7 +34,7 @@ struct GatewayArguments {
 
 struct ReconnectArguments {
   std::string disk_name;
-  std::string gateway_address = "/run/varve/nbd.sock";
+  std::string gateway_address{default_gateway_address};
 };
 
 // The configuration may name only nodes that have been replaced since it was written.
@@ -157,24 +156,14 @@ Status run_keeper(const GlobalOptions& /*options*/, const NoArguments& /*argumen
   return gateway::run_keeper(STDIN_FILENO);
 }
 
-Task<Status> close_connections(Runtime& runtime, std::string address, std::string disk_name) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      nbd::ClientHandshake handshake,
-      co_await nbd::ClientHandshake::connect(runtime, std::move(address), nullptr));
-  co_return (co_await handshake.exchange_option(nbd::NbdOption::varve_close_connections,
-                                                Buffer::copy_from(to_bytes(disk_name))))
-      .status();
-}
-
 Status reconnect_disk(const GlobalOptions& options, const ReconnectArguments& arguments) {
-  VARVE_ASSIGN_OR_RETURN(const std::string address,
-                         parse_gateway_address("--gateway", arguments.gateway_address));
-  VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<UringRuntime> runtime, UringRuntime::create());
-  VARVE_RETURN_IF_ERROR(runtime->run(run_with_timeout(
-      reconnect_timeout, close_connections(*runtime, address, arguments.disk_name))));
-  print_result(options.is_json, {{"name", arguments.disk_name}},
-               fmt::format("Closed the connections to '{}'; QEMU reconnects at its next request",
-                           arguments.disk_name));
+  VARVE_RETURN_IF_ERROR(send_gateway_option(
+      arguments.gateway_address, nbd::NbdOption::varve_close_connections, arguments.disk_name));
+  print_result(
+      options.is_json, {{"name", arguments.disk_name}},
+      fmt::format("Closed the connections to '{}'; QEMU reconnects at its next request, and a "
+                  "vhost-user guest has the new size",
+                  arguments.disk_name));
   return {};
 }
 

@@ -1,0 +1,31 @@
+# vhost-user-blk in the gateway
+
+Date: 2027-01-10. Commit: f26de37. Status: current.
+
+**Problem.** Over NBD, a guest's request passes QEMU's block layer and a Unix socket in each direction. In a profile of `mixed`, that socket took 38 of the gateway's 147 µs per request, and QEMU's share comes on top.
+The rest of the gateway is near its floor: 69% of its time is the kernel's, for two wake-ups and one TCP send per request.
+
+## Decisions
+
+| question | chosen | rejected |
+|---|---|---|
+| How is a write applied once across a crash? | The inflight region has the session and a number per head descriptor. The next gateway resumes that session, as it does for a kept NBD connection. | The keeper could hold the connection, and QEMU would notice nothing. But it would also have to hold up to 776 descriptors per device, and a message that a crash has cut in two. The price of reconnecting is a pause of up to 1 s. |
+| Is the payload copied? | No. It is encrypted from the guest's memory, and the node hashes its own copy. The tag of a TLS record covers the ciphertext, so a guest that changes its buffer changes only its own write. | A copy of a 32 MiB request, which firmware can send, would stop every other disk of the gateway for milliseconds, and would need a bound on memory. |
+| What if the memory table changes under a request? | Tables are immutable, and a request keeps its own. | Translating at each use could fail in the middle of a frame, which cannot be withdrawn. |
+| More than 8 regions? | Not offered. | `CONFIGURE_MEM_SLOTS` changes a region by removing and adding it, and a request in between would look malformed. |
+| What does a full cluster do? | The write waits, and is retried every second under a new number. | An I/O error makes ext4 read-only, and QEMU's `werror=enospc` never sees the request. |
+| What does a malformed ring do? | Its queue stops until a reset. | Closing the connection makes QEMU reconnect in a loop. |
+| Does the device offer a flush? | Yes. It completes in the gateway, and tells it that the guest waits for its writes, which then skip the tick. | |
+| Where does the queue continue? | At the used index plus the count of numbered heads. `SET_VRING_BASE` is ignored, since after a crash QEMU knows only the used index. | |
+| When does the session end? | At the end of the connection, if no request is incomplete. Otherwise it stays until the process exits. vhost-user has no equivalent of `NBD_CMD_DISC`. | |
+
+QEMU 7.2 starts the queues before it sets the dirty log, and discards that log when it stops the device. So the device forgets the log with its last queue, and takes no request while logging is on without one.
+
+## Tests
+
+- A driver in Python keeps 24 requests pending on three queues through 20 kills of the gateway and one of the owner. The disk's last sequence equals the number of writes.
+- A Linux guest under QEMU 7.2 outlasts three kills and a takeover, sees its disk grow, and trims.
+- **Live migration,** by hand, under software emulation, with a guest that drops its caches, copies and verifies files in a loop: with 256 MiB of memory the guest ended after the second of two migrations.
+  With 262,152 KiB, ten of ten migrations between two gateways passed, with 58 verifications. The guess behind that size is that QEMU's emulation loses dirty pages on its path for sizes that are multiples of 64 pages;
+  an earlier experiment had lost one of six migrations with plain virtio-blk too. That was not proved, so the suite compares the dirty log with the changed pages instead.
+- Never run: KVM, libvirt's XML, huge pages, and any QEMU but 7.2.

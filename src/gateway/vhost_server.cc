@@ -1,0 +1,95 @@
+#include "gateway/vhost_server.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
+
+namespace varve::gateway {
+
+VhostServer::VhostServer(VhostFrontEnd::Services services, VhostDirectory directory)
+    : services_(services), directory_(std::move(directory)) {
+  for (const exports::AttachmentName& name : directory_.list_names()) {
+    if (const Status status = listen_for(name); !status.ok())
+      spdlog::error("cannot serve export={} by vhost-user reason=\"{}\"", name.format(), status);
+  }
+}
+
+Task<Status> VhostServer::add_socket(std::string export_name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto name, exports::AttachmentName::parse(export_name));
+  // Only a session shows that the attachment is valid, and that this gateway may use it.
+  VARVE_CO_ASSIGN_OR_RETURN(
+      nbd::OpenedExport opened,
+      co_await services_.router.open_export(GatewayAttachment::make_choice(export_name), false));
+  services_.origins.discard_export(std::move(opened));
+  if (endpoints_.contains(directory_.get_socket_path(name))) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(directory_.add_name(name));
+  const Status status = listen_for(name);
+  if (!status.ok()) directory_.remove_name(name);
+  co_return status;
+}
+
+Status VhostServer::remove_socket(std::string_view export_name) {
+  VARVE_ASSIGN_OR_RETURN(const auto name, exports::AttachmentName::parse(export_name));
+  const auto entry = endpoints_.find(directory_.get_socket_path(name));
+  if (entry != endpoints_.end()) {
+    const VhostFrontEnd* front_end = entry->second.front_end;
+    if (front_end != nullptr && front_end->is_client_connected()) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "a hypervisor is connected to '{}'; stop its VM or unplug the disk first",
+                        entry->first.string());
+    }
+    endpoints_.erase(entry);
+  }
+  directory_.remove_name(name);
+  return {};
+}
+
+Task<bool> VhostServer::refresh_sizes(std::string disk_name) {
+  std::vector<Future<Status>> results;
+  for (const auto& [path, endpoint] : endpoints_) {
+    if (endpoint.name.disk_name == disk_name && endpoint.front_end != nullptr)
+      results.push_back(endpoint.front_end->refresh_size());
+  }
+  for (const Future<Status>& result : results) (co_await result.wait_for_value()).IgnoreError();
+  co_return !results.empty();
+}
+
+Status VhostServer::listen_for(const exports::AttachmentName& name) {
+  const std::filesystem::path path = directory_.get_socket_path(name);
+  VARVE_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
+                         services_.router.get_runtime().listen(path));
+  Endpoint& endpoint = endpoints_[path];
+  endpoint.name = name;
+  endpoint.listener = std::move(listener);
+  endpoint.accept_task.spawn(accept_connections(endpoint));
+  return {};
+}
+
+// The former connection ends first, since a hypervisor that returns has the same inflight region.
+Task<> VhostServer::accept_connections(Endpoint& endpoint) {
+  while (true) {
+    Result<std::unique_ptr<Socket>> socket = co_await endpoint.listener->accept();
+    if (!socket.ok()) co_return;
+    if (endpoint.front_end != nullptr && endpoint.front_end->is_client_connected()) {
+      spdlog::warn("refusing a second hypervisor of export={} peer={}", endpoint.name.format(),
+                   (*socket)->get_peer_address());
+      continue;
+    }
+    endpoint.connection_task.cancel_all();
+    endpoint.connection_task.spawn(serve_connection(endpoint, *std::move(socket)));
+  }
+}
+
+Task<> VhostServer::serve_connection(Endpoint& endpoint, std::unique_ptr<Socket> socket) {
+  Result<vhost::InflightRegion> region = vhost::InflightRegion::create();
+  Status status = region.status();
+  if (region.ok()) {
+    VhostFrontEnd front_end(services_, endpoint.name, std::move(socket), *std::move(region));
+    endpoint.front_end = &front_end;
+    const absl::Cleanup remove_front_end = [&endpoint] { endpoint.front_end = nullptr; };
+    status = co_await front_end.run();
+  }
+  spdlog::info("closed the vhost-user connection of export={} reason=\"{}\"",
+               endpoint.name.format(), status);
+}
+
+}  // namespace varve::gateway

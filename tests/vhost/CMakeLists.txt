@@ -1,0 +1,1 @@
+varve_add_tests(vhost varve_vhost varve_test_support)
