@@ -21,6 +21,20 @@ The rest of the gateway is near its floor: 69% of its time is the kernel's, for 
 
 QEMU 7.2 starts the queues before it sets the dirty log, and discards that log when it stops the device. So the device forgets the log with its last queue, and takes no request while logging is on without one.
 
+## Cost
+
+One disk of a plaintext five-node cluster, on eight reserved cores of a busy VM. The driver of the tests alternated with `qemu-img bench` over NBD, three runs each, on 16 MiB. Cells are µs of CPU time per request, in the order of the runs.
+No guest ran, so neither side includes its driver or its exits. QEMU's time is that of its block layer and NBD client, without its virtio device.
+
+| | vhost-user: gateway | NBD: gateway | NBD: QEMU | ratio of the medians |
+|---|---|---|---|---|
+| 4 KiB reads at depth 1 | 94, 146, 69 | 110, 124, 83 | 76, 85, 57 | 0.51 |
+| 4 KiB writes at depth 1, for which the gateway polls | 169, 135, 370 | 208, 116, 343 | 192, 91, 38 | 0.44 |
+| 4 KiB reads at depth 16 | 22, 11, 8 | 24, 10, 6 | 25, 13, 9 | 0.48 |
+| 256 KiB reads at depth 4 | 102, 61, 55 | 169, 92, 150 | 105, 65, 95 | 0.25 |
+
+The gain for small requests is QEMU's share. The gateway's own time did not fall beyond the noise, since a kick and an interrupt are wake-ups, as the socket's were. The latencies followed the machine's load, and show nothing.
+
 ## Tests
 
 - A driver in Python keeps 24 requests pending on three queues through 20 kills of the gateway and one of the owner. The disk's last sequence equals the number of writes.
