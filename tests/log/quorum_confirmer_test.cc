@@ -120,6 +120,32 @@ TEST(QuorumConfirmerTest, LoneReadIsConfirmedWhileItRuns) {
   EXPECT_EQ(run_reads(stream, 100, 3ms, 2ms, /*has_writes=*/false), 0);
 }
 
+TEST(QuorumConfirmerTest, RepliesAreSilentOnlyWhileTheyAreUselessAndNotLate) {
+  TestStream stream;
+  run_reads(stream, 40, 3ms, 2ms, /*has_writes=*/false);
+  const Runtime& runtime = stream.get_cluster().get_client(0).get_context().runtime;
+  EXPECT_EQ(runtime.get_silent_completion_count(), 0);
+
+  for (size_t index = 0; index < write_quorum; ++index) stream.get_member_host(index).pause();
+  const PendingConfirmation confirmation = stream.get_writer().request_confirmation();
+  stream.get_cluster().run_for(1ms);
+  EXPECT_EQ(runtime.get_silent_completion_count(), 3);
+  EXPECT_FALSE(wait_for_confirmation(stream, confirmation, 1ms));
+  EXPECT_EQ(runtime.get_silent_completion_count(), 2);
+  stream.get_cluster().run_for(StreamOptions().min_hedge_delay);
+  EXPECT_EQ(runtime.get_silent_completion_count(), 0);
+}
+
+TEST(QuorumConfirmerTest, NoReplyIsSilentOnASlowNetwork) {
+  TestStream stream;
+  stream.get_cluster().get_network().get_options().latency = {2ms, 2ms};
+  run_reads(stream, 40, 6ms, 5ms, /*has_writes=*/false);
+  stream.get_writer().request_confirmation();
+  stream.get_cluster().run_for(1ms);
+  EXPECT_EQ(stream.get_cluster().get_client(0).get_context().runtime.get_silent_completion_count(),
+            0);
+}
+
 TEST(QuorumConfirmerTest, ReadDoesNotWaitForTheDeviceOfABatch) {
   TestStream stream;
   run_reads(stream, 400, 500us, 8ms, /*has_writes=*/true);
@@ -165,6 +191,30 @@ TEST(QuorumConfirmerTest, StoreResponsesConfirmNothingAfterARecovery) {
                ? absl::InternalError("a read is confirmed")
                : Status();
   });
+}
+
+TEST(QuorumConfirmerTest, MemberInTheSameProcessCountsWhileItsTokenIsUnchanged) {
+  TestStream stream;
+  SimulatedNode& node = stream.get_cluster().get_node(stream.get_member(0));
+  meta::SealTokens& tokens = node.get_context().seal_tokens;
+  const SegmentMembers& members =
+      node.create_object<SegmentMembers>(stream.get_record().segments(0), StreamOptions());
+  const auto reject_heartbeat = [](size_t /*member_index*/) -> Task<bool> { co_return false; };
+  QuorumConfirmer& confirmer = node.create_object<QuorumConfirmer>(
+      node.get_context().runtime, node.get_id(), tokens, members, /*hedge_delay=*/1s,
+      reject_heartbeat, [] { return true; });
+  const auto confirm_with_two_others = [&] {
+    const PendingConfirmation read = confirmer.request_confirmation(MonotonicTime::max());
+    for (const size_t index : {1, 2}) confirmer.record_acceptance(index, read.read_number, {});
+    return confirmer.try_confirm(read);
+  };
+  EXPECT_FALSE(confirm_with_two_others());
+  confirmer.record_acceptance(0, {}, tokens.get_own_token());
+  EXPECT_TRUE(confirm_with_two_others());
+  ASSERT_OK(stream.write_entries(1));
+  stream.block_members(stream.get_cluster().get_client(1).get_host(), {3, 4});
+  ASSERT_OK(stream.recover_and_check());
+  EXPECT_FALSE(confirm_with_two_others());
 }
 
 TEST(QuorumConfirmerTest, StoreResponseOfARestartedMemberConfirmsNothing) {

@@ -64,6 +64,31 @@ TEST_F(StripeReadTest, SecondLookupOfAFragmentLocatesItsOtherBlocks) {
   EXPECT_LE(count_lookups(), 12);
 }
 
+TEST_F(StripeReadTest, ConcurrentReadsOfALocatedBlockShareOneRequest) {
+  read_blocks(0, 3, 1s);  // Caches the manifest.
+  const prometheus::Counter& fetched_objects = get_counter("varve_store_fetched_objects_total", "");
+  const double initial_fetched_count = fetched_objects.Value();
+  const uint64_t initial_lookup_count = count_lookups();
+  const auto read_block = [&](size_t /*index*/) -> Task<Status> {
+    co_return (co_await client_->get(blocks_[10].hash)).status();
+  };
+  ASSERT_OK(cluster_.run(server_->call(for_each_concurrently(8, 8, read_block))));
+  EXPECT_EQ(fetched_objects.Value() - initial_fetched_count, 1);
+  EXPECT_EQ(count_lookups(), initial_lookup_count);
+}
+
+TEST_F(StripeReadTest, ReadOfALocatedBlockOutlastsTheCancelledReadThatItWaitsFor) {
+  read_blocks(0, 3, 1s);
+  set_device_latency(members_[0], 5ms);
+  std::vector<Task<Result<Buffer>>> reads;
+  for (const Duration timeout : {1ms, 1000ms})
+    reads.push_back(run_with_timeout(timeout, client_->get(blocks_[10].hash)));
+  const auto results = cluster_.run(server_->call(wait_for_all(std::move(reads))));
+  EXPECT_TRUE(absl::IsDeadlineExceeded(results[0].status()));
+  ASSERT_OK(results[1].status());
+  EXPECT_EQ(compute_hash(*results[1]), blocks_[10].hash);
+}
+
 TEST_F(StripeReadTest, ScanOfPartlyOverwrittenRangeLooksUpOnlySamplesAndNewBlocks) {
   for (size_t index = 0; index < blocks_.size(); index += 30) {
     blocks_[index] = cluster_.create_objects(1).front();

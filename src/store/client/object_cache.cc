@@ -75,7 +75,7 @@ class alignas(64) ObjectCache::Shard {
     if (entries_.contains(hash)) return ClaimResult::cached;
     const auto [claim, is_new] = claims_.try_emplace(hash);
     if (is_new) return ClaimResult::claimed;
-    claim->second.push_back(listener);
+    if (listener != nullptr) claim->second.push_back(listener);
     return ClaimResult::queued;
   }
 
@@ -177,6 +177,10 @@ bool ObjectCache::try_claim(const Hash& hash, const ClaimListener& listener) {
   const Shard::ClaimResult result = get_shard(hash).try_claim(hash, listener);
   if (result == Shard::ClaimResult::cached) (*listener)({hash});
   return result == Shard::ClaimResult::claimed;
+}
+
+bool ObjectCache::try_claim(const Hash& hash) {
+  return get_shard(hash).try_claim(hash, nullptr) == Shard::ClaimResult::claimed;
 }
 
 void ObjectCache::release_claims(std::span<const Hash> hashes) {

@@ -35,6 +35,8 @@ class ObjectCache {
   // Returns true if the caller is to fetch the object and then release the claim. Otherwise the
   // object is cached or claimed, and listener receives hash once it is no longer claimed.
   bool try_claim(const Hash& hash, const ClaimListener& listener);
+  // Likewise, without a listener.
+  bool try_claim(const Hash& hash);
   // Calls each waiting listener once.
   void release_claims(std::span<const Hash> hashes);
 

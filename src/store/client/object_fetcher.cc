@@ -15,8 +15,6 @@ constexpr size_t max_slice_fetch_count = 512;
 // The local replica is preferred until it has this many more objects in flight than another.
 constexpr size_t local_load_allowance = 4;
 constexpr size_t max_read_repair_count = 16;
-constexpr size_t min_fetch_count_for_deferral = 32;
-constexpr Duration max_deferral = 400us;
 
 // Calls send with consecutive parts of elements that fit one get request, and clears elements.
 template <typename Element, typename Function>
@@ -50,19 +48,17 @@ ObjectFetcher::~ObjectFetcher() {
   release_ended_claims();
 }
 
-void ObjectFetcher::start_fetch(const Hash& hash, const LocationHint& hint,
-                                CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
-                                size_t index) {
-  const bool should_cache =
-      cache_policy == CachePolicy::retain || cache_policy == CachePolicy::prefetch;
+void ObjectFetcher::start_fetch(const Hash& hash, CachePolicy cache_policy,
+                                std::shared_ptr<Receiver> receiver, size_t index) {
+  const bool is_cached = should_cache(cache_policy);
   std::shared_ptr<Fetch>& fetch = fetches_[hash];
   if (!fetch) {
-    fetch = std::make_shared<Fetch>(Fetch{.hash = hash, .hint = hint});
+    fetch = std::make_shared<Fetch>(Fetch{.hash = hash});
     fetch->is_first_of_read = receiver->missing_count == 0;
-    fetch->has_claim = should_cache && cache_.try_claim(hash, claim_listener_);
-    if (fetch->has_claim || !should_cache) enqueue_fetch(fetch);
+    fetch->has_claim = is_cached && cache_.try_claim(hash, claim_listener_);
+    if (fetch->has_claim || !is_cached) enqueue_fetch(fetch);
   }
-  fetch->should_cache |= should_cache;
+  fetch->should_cache |= is_cached;
   fetch->is_used |= cache_policy != CachePolicy::prefetch;
   ++receiver->missing_count;
   fetch->receivers.emplace_back(std::move(receiver), index);
@@ -96,8 +92,7 @@ Task<> ObjectFetcher::dispatch_fetches() {
 }
 
 void ObjectFetcher::dispatch_slice() {
-  FetchList unlocated_fetches, cached_fetches, hinted_fetches;
-  std::vector<LocatedFetch> cached_locations;
+  FetchList unlocated_fetches;
   std::vector<NodeId> destinations;
   ++slice_number_;
   const size_t queued_count = dispatch_queue_.size();
@@ -107,15 +102,6 @@ void ObjectFetcher::dispatch_slice() {
     dispatch_queue_.pop_front();
     fetch->may_join_run = false;
     if (fetch->is_finished || fetch->is_searching) continue;
-    if (const std::optional<FragmentRange> locator = take_cached_locator(*fetch)) {
-      cached_locations.push_back({fetch.get(), {*locator}});
-      cached_fetches.push_back(std::move(fetch));
-      continue;
-    }
-    if (fetch->hint.size > 0) {
-      hinted_fetches.push_back(std::move(fetch));
-      continue;
-    }
     const NodeId id = select_owner(*fetch);
     if (id == NodeId{}) {
       fetch->is_searching = true;
@@ -135,23 +121,8 @@ void ObjectFetcher::dispatch_slice() {
   }
   send_in_batches(unlocated_fetches,
                   [&](FetchList batch) { tasks_.spawn(search_all_nodes(std::move(batch))); });
-  if (!cached_fetches.empty()) {
-    destinations.push_back(select_owner(*cached_fetches.front()));  // For a typical latency.
-    tasks_.spawn(read_by_cached_locators(std::move(cached_fetches), std::move(cached_locations)));
-  }
-  if (!hinted_fetches.empty()) {
-    destinations.push_back(select_owner(*hinted_fetches.front()));
-    tasks_.spawn(read_by_hints(std::move(hinted_fetches)));
-  }
-  if (!destinations.empty()) defer_next_iteration(queued_count, destinations.front());
-}
-
-// While small batches join many fetches in flight, letting events accumulate for a tenth of the
-// latency makes larger gets and replies, and saves wake-ups at both ends.
-void ObjectFetcher::defer_next_iteration(size_t batch_size, NodeId destination) {
-  if (fetches_.size() < std::max(min_fetch_count_for_deferral, 4 * batch_size)) return;
-  const Duration delay = std::min(peers_.get_mean_read_latency(destination) / 10, max_deferral);
-  context_.runtime.defer_events_until(context_.runtime.get_monotonic_time() + delay);
+  if (!destinations.empty())
+    peers_.defer_responses(fetches_.size(), queued_count, destinations.front());
 }
 
 ObjectFetcher::NodeRank ObjectFetcher::get_rank(NodeId id) {
@@ -346,7 +317,7 @@ void ObjectFetcher::fail_fetch(Fetch& fetch, const Status& error) {
     --receiver->missing_count;
     // The object may have been put after the nodes responded, but before a later receiver joined.
     if (++receiver_count > fetch.early_receiver_count) {
-      start_fetch(fetch.hash, {}, fetch.should_cache ? CachePolicy::retain : CachePolicy::bypass,
+      start_fetch(fetch.hash, fetch.should_cache ? CachePolicy::retain : CachePolicy::bypass,
                   receiver, index);
       continue;
     }

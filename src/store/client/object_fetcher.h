@@ -13,33 +13,24 @@
 
 namespace varve::store {
 
-// Fetches and verifies objects. An object is requested from one owner, then from the next whenever
-// one is late or lacks it, and finally from every node. A node may respond with locators instead.
-// The requests of one loop iteration are batched. Invariant: at most one fetch per hash is in
-// flight; it continues if its callers are cancelled. A fetch that will be cached waits for another
-// event loop that has claimed the same hash. Thread: owned by one event loop.
+// Fetches and verifies objects. A block with a cached locator or a location hint is read straight
+// from its stripe. Any other object, and a block that this fails for, gets a Fetch: it is requested
+// from one owner, then from the next whenever one is late or lacks it, and finally from every node.
+// A node may respond with locators instead. The requests of one loop iteration are batched.
+// Invariant: at most one Fetch per hash exists; it continues if its callers are cancelled. An
+// object that will be cached is requested only by the caller or Fetch that has claimed its hash in
+// the cache. Thread: owned by one event loop.
 class ObjectFetcher {
  public:
-  // The objects that one caller waits for.
-  struct Receiver {
-    explicit Receiver(size_t object_count) : contents(object_count) {}
-
-    std::vector<Buffer> contents;
-    size_t missing_count = 0;
-    Status status;
-    Condition is_done;  // Notified when missing_count is zero or status is not ok.
-  };
-
   ObjectFetcher(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
                 ObjectCache& cache, const StoreClientOptions& options);
   ~ObjectFetcher();
 
-  // Counts the object as missing until it is stored in receiver->contents[index].
-  void start_fetch(const Hash& hash, const LocationHint& hint, CachePolicy cache_policy,
-                   std::shared_ptr<Receiver> receiver, size_t index);
-  // Call it once for the hints that one read would pass to start_fetch.
-  bool should_follow_hint(const LocationHint& hint) {
-    return hint_policy_.should_follow(hint, context_.runtime.get_wall_time());
+  // Fills each empty element of contents from the cache, or else from the store.
+  Task<Status> fetch_missing(const BlockReferences& blocks, std::span<Buffer> contents,
+                             CachePolicy cache_policy);
+  std::optional<Buffer> find_cached(const Hash& hash, bool is_used = true) {
+    return hash.is_zero() ? zero_block_ : cache_.find(hash, is_used);
   }
   // Makes one attempt for each block, and another if its hint is stale. It shares no fetch. Returns
   // an empty Buffer for each hash that is zero, or whose owner is late or knows no valid copy.
@@ -51,9 +42,18 @@ class ObjectFetcher {
   // With fewer blocks, a look-up of each is faster than a search of manifests.
   static constexpr size_t min_run_length = 32;
 
+  // The objects that one caller waits for.
+  struct Receiver {
+    explicit Receiver(size_t object_count) : contents(object_count) {}
+
+    std::vector<Buffer> contents;
+    size_t missing_count = 0;
+    Status status;
+    Condition is_done;  // Notified when missing_count is zero or status is not ok.
+  };
+  struct DirectFetch;
   struct Fetch {
     Hash hash;
-    LocationHint hint{};  // Cleared when it is tried.
     absl::InlinedVector<std::pair<std::shared_ptr<Receiver>, size_t>, 1> receivers;
     bool should_cache = false;
     bool is_used = false;  // Not only prefetched.
@@ -62,7 +62,6 @@ class ObjectFetcher {
     bool is_finished = false;
     bool is_searching = false;
     bool may_join_run = true;
-    bool may_use_cached_locator = true;
     size_t early_receiver_count = 0;  // Those that joined before the search began.
     absl::InlinedVector<NodeId, copy_count> asked_owners;
     absl::InlinedVector<NodeId, copy_count> lacking_nodes;  // They responded without a valid copy.
@@ -106,7 +105,22 @@ class ObjectFetcher {
     Condition is_done{};
   };
 
+  static bool should_cache(CachePolicy policy) {
+    return policy == CachePolicy::retain || policy == CachePolicy::prefetch;
+  }
   static void count_fetched_objects(size_t object_count);
+  // Adds the block at index to direct, unless it lacks a locator or somebody has claimed it.
+  bool try_add_block(DirectFetch& direct, const BlockReferences& blocks, size_t index);
+  // verified has an element per block of direct. Moves the intact ones to contents and the cache.
+  void accept_blocks(DirectFetch& direct, ObjectVerifier::Contents verified,
+                     std::span<Buffer> contents);
+  // Counts the object as missing until it is stored in receiver->contents[index].
+  void start_fetch(const Hash& hash, CachePolicy cache_policy, std::shared_ptr<Receiver> receiver,
+                   size_t index);
+  // Call it once for the hints of one read.
+  bool should_follow_hint(const LocationHint& hint) {
+    return hint_policy_.should_follow(hint, context_.runtime.get_wall_time());
+  }
   void record_hint_result(const LocationHint& hint, bool is_valid);
   void find_cached_locators(BulkFetch& bulk);
   // Looks up the blocks that have no locator, and reads all. It clears the locators.
@@ -121,7 +135,6 @@ class ObjectFetcher {
   void enqueue_fetch(std::shared_ptr<Fetch> fetch);
   Task<> dispatch_fetches();
   void dispatch_slice();
-  void defer_next_iteration(size_t batch_size, NodeId destination);
   NodeRank get_rank(NodeId id);
   NodeId select_owner(const Fetch& fetch);
   Task<> ask_owner(NodeId id, FetchList fetches);
@@ -136,10 +149,6 @@ class ObjectFetcher {
   bool try_start_run();
   Task<> fetch_run(FetchList fetches);
   Task<> cache_manifest(FragmentId id);
-  // Returns a locator at most once per fetch.
-  std::optional<FragmentRange> take_cached_locator(Fetch& fetch);
-  Task<> read_by_cached_locators(FetchList fetches, std::vector<LocatedFetch> located_fetches);
-  Task<> read_by_hints(FetchList fetches);
   Task<Status> read_located_blocks(std::vector<LocatedFetch> located_fetches);
   void remove_fetch(Fetch& fetch);
   void release_ended_claims();
@@ -153,6 +162,7 @@ class ObjectFetcher {
   StorePeers& peers_;
   ObjectCache& cache_;
   const StoreClientOptions& options_;
+  const Buffer zero_block_ = Buffer::allocate_zeroed(block_size);
   absl::flat_hash_map<Hash, std::shared_ptr<Fetch>> fetches_;
   // The callbacks that claim_listener_ posts can outlive this object.
   std::shared_ptr<ObjectFetcher*> self_ = std::make_shared<ObjectFetcher*>(this);

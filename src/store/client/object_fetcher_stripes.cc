@@ -1,6 +1,5 @@
 // The methods of ObjectFetcher that read blocks from stripes.
 
-#include "base/metrics.h"
 #include "store/client/object_fetcher.h"
 
 namespace varve::store {
@@ -19,17 +18,12 @@ bool ObjectFetcher::try_start_run() {
   size_t length = 0;
   for (; end != dispatch_queue_.end() && length < max_run_length; ++end, ++length) {
     Fetch& fetch = **end;
-    if (!fetch.may_join_run || fetch.hint.size > 0 ||
-        fetch.receivers.front().first.get() != receiver)
-      break;
+    if (!fetch.may_join_run || fetch.receivers.front().first.get() != receiver) break;
     fetch.may_join_run = false;
   }
   if (length < (context_.runtime.should_inject_fault("stripe.short_run") ? 1 : min_run_length)) {
     return false;
   }
-  LocatorCache& cache = cache_.get_locators();
-  if (cache.find(dispatch_queue_.front()->hash) && cache.find((*std::prev(end))->hash))
-    return false;
   FetchList run(std::move_iterator(dispatch_queue_.begin()), std::move_iterator{end});
   dispatch_queue_.erase(dispatch_queue_.begin(), end);
   tasks_.spawn(fetch_run(std::move(run)));
@@ -40,13 +34,11 @@ Task<> ObjectFetcher::fetch_run(FetchList fetches) {
   std::vector<Hash> hashes(fetches.size());
   std::ranges::transform(fetches, hashes.begin(), &Fetch::hash);
   BulkFetch bulk{hashes};
-  find_cached_locators(bulk);
   co_await locate_by_manifests(bulk, true);
   FetchList read_fetches;
   std::vector<LocatedFetch> located_fetches;
   for (size_t index = 0; index < fetches.size(); ++index) {
     if (const std::optional<FragmentRange>& locator = bulk.locators[index]) {
-      fetches[index]->may_use_cached_locator = false;
       located_fetches.push_back({fetches[index].get(), {*locator}});
       read_fetches.push_back(std::move(fetches[index]));
     } else if (!bulk.contents[index].empty()) {
@@ -56,59 +48,14 @@ Task<> ObjectFetcher::fetch_run(FetchList fetches) {
     }
   }
   release_ended_claims();
-  co_await read_by_cached_locators(std::move(read_fetches), std::move(located_fetches));
-}
-
-Task<> ObjectFetcher::cache_manifest(FragmentId id) {
-  cache_.get_locators().insert_neighbors(co_await stripes_.try_read_manifest(id));
-}
-
-std::optional<FragmentRange> ObjectFetcher::take_cached_locator(Fetch& fetch) {
-  if (!std::exchange(fetch.may_use_cached_locator, false) || placement_.get_table()->groups.empty())
-    return std::nullopt;
-  const std::optional<FragmentRange> locator = cache_.get_locators().find(fetch.hash);
-  if (locator) fetch.hint = {};  // A hint is no newer.
-  return locator;
-}
-
-Task<> ObjectFetcher::read_by_cached_locators(FetchList fetches,
-                                              std::vector<LocatedFetch> located_fetches) {
   (co_await read_located_blocks(std::move(located_fetches))).IgnoreError();
-  for (std::shared_ptr<Fetch>& fetch : fetches) {
+  for (std::shared_ptr<Fetch>& fetch : read_fetches) {
     if (!fetch->is_finished) enqueue_fetch(std::move(fetch));
   }
 }
 
-void ObjectFetcher::record_hint_result(const LocationHint& hint, bool is_valid) {
-  static prometheus::Counter& hinted_reads =
-      get_counter("varve_store_hinted_reads_total", "Reads that followed location hints.");
-  static prometheus::Counter& stale_reads = get_counter(
-      "varve_store_stale_hint_reads_total", "Reads that had to look up a block after its hint.");
-  hinted_reads.Increment();
-  if (!is_valid) stale_reads.Increment();
-  hint_policy_.record_result(hint, context_.runtime.get_wall_time(), is_valid);
-}
-
-Task<> ObjectFetcher::read_by_hints(FetchList fetches) {
-  absl::InlinedVector<ManifestEntry, 4> blocks;
-  for (const std::shared_ptr<Fetch>& fetch : fetches) {
-    blocks.push_back({fetch->hash, std::exchange(fetch->hint, {})});
-  }
-  const StripeReader::LoadedBlocks loaded =
-      co_await stripes_.load_blocks(blocks, RangeReader::Mode::trust_absence);
-  const ObjectVerifier::Contents contents = co_await verifier_.verify_objects(loaded.blocks);
-  count_fetched_objects(std::ranges::count_if(contents, &Result<Buffer>::ok));
-  for (size_t index = 0; index < fetches.size(); ++index) {
-    Fetch& fetch = *fetches[index];
-    if (fetch.is_first_of_read) record_hint_result(blocks[index].locator, contents[index].ok());
-    if (contents[index].ok()) {
-      finish_fetch(fetch, *contents[index]);
-    } else {
-      fetch.may_join_run = true;
-      enqueue_fetch(std::move(fetches[index]));
-    }
-  }
-  release_ended_claims();
+Task<> ObjectFetcher::cache_manifest(FragmentId id) {
+  cache_.get_locators().insert_neighbors(co_await stripes_.try_read_manifest(id));
 }
 
 // Only a search uses the slow way, since another owner may know a newer locator.

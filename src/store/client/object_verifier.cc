@@ -10,15 +10,15 @@ namespace {
 // Verifying and copying this much takes about 200 microseconds.
 constexpr size_t full_batch_size = 384 * kibibyte;
 
-ObjectVerifier::Contents decode_into_own_buffers(std::span<const EncodedObject> objects) {
-  ObjectVerifier::Contents results = decode_objects(objects);
+}  // namespace
+
+ObjectVerifier::Contents ObjectVerifier::verify_at_once(std::span<const EncodedObject> objects) {
+  Contents results = decode_objects(objects);
   for (Result<Buffer>& contents : results) {
     if (contents.ok() && !contents->is_unique()) *contents = Buffer::copy_from(*contents);
   }
   return results;
 }
-
-}  // namespace
 
 Task<ObjectVerifier::Contents> ObjectVerifier::verify_objects(
     std::span<const EncodedObject> objects) {
@@ -41,10 +41,10 @@ Task<> ObjectVerifier::verify_batch(std::shared_ptr<Batch> batch) {
   co_await Scheduler::get_current().wait_for_end_of_iteration();
   if (batch == open_batch_) {
     open_batch_ = nullptr;
-    batch->contents = decode_into_own_buffers(batch->objects);
+    batch->contents = verify_at_once(batch->objects);
   } else {
     batch->contents = co_await run_in_worker(
-        [objects = std::move(batch->objects)] { return decode_into_own_buffers(objects); });
+        [objects = std::move(batch->objects)] { return verify_at_once(objects); });
   }
   batch->is_verified.notify_all();
 }

@@ -15,6 +15,8 @@ class ObjectVerifier {
 
   // Returns one element per object. No Buffer is a slice of a larger allocation.
   Task<Contents> verify_objects(std::span<const EncodedObject> objects);
+  // Likewise, without waiting for other objects.
+  static Contents verify_at_once(std::span<const EncodedObject> objects);
 
  private:
   struct Batch {

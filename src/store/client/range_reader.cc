@@ -109,6 +109,8 @@ void RangeReader::request_fragments(const std::shared_ptr<Call>& call, size_t re
 Task<> RangeReader::send_queued_ranges() {
   co_await runtime_.wait_for_end_of_iteration();
   std::vector<QueuedRange> queue = std::exchange(queue_, {});
+  pending_count_ += queue.size();
+  peers_.defer_responses(pending_count_, queue.size(), queue.front().node_id);
   if (queue.size() == 1) co_return co_await send_batch(std::move(queue));
   std::map<NodeId, std::vector<QueuedRange>> batches;
   for (QueuedRange& queued : queue) {
@@ -132,6 +134,7 @@ Task<> RangeReader::send_batch(std::vector<QueuedRange> batch) {
     for (const QueuedRange& queued : batch) update_request(queued, RequestState::late, {});
   };
   auto records = co_await peers_.read_ranges(std::move(request), std::move(ranges));
+  pending_count_ -= batch.size();
   const bool is_valid = records.ok() && records->size() == batch.size();
   for (size_t index = 0; index < batch.size(); ++index) {
     if (!is_valid) {

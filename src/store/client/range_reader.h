@@ -51,6 +51,7 @@ class RangeReader {
   StorePeers& peers_;
   Priority priority_;
   std::vector<QueuedRange> queue_;
+  size_t pending_count_ = 0;  // The ranges that have left queue_, and have no response.
   TaskGroup tasks_;
 };
 

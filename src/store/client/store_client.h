@@ -75,9 +75,6 @@ class StoreClient : public ObjectStore {
   bool lacks_nodes_with_space(bool counts_down_nodes) const;
   Task<Status> run_put(std::vector<EncodedObject> objects, ObjectClass object_class,
                        GcEpoch gc_epoch, Priority priority);
-  // Fills each empty element of contents from the cache, or else by a fetch.
-  Task<Status> fetch_missing(const BlockReferences& blocks, std::span<Buffer> contents,
-                             CachePolicy cache_policy);
   Task<Status> read_in_bulk(const BlockReferences& blocks, std::span<Buffer> contents);
   // Returns the result of method on the next sibling, or on this client if blocks are few.
   template <typename T>
@@ -97,7 +94,6 @@ class StoreClient : public ObjectStore {
   meta::NodeContext context_;
   ObjectCache& cache_;
   StoreClientOptions options_;
-  Buffer zero_block_ = Buffer::allocate_zeroed(block_size);
   ProbePolicy probe_policy_;
   PlacementView placement_;
   OffsetRecorder offset_recorder_{context_, options_.client_index};

@@ -7,11 +7,9 @@ namespace varve::store {
 
 namespace {
 
-// The most hashes that a call processes without yielding the event loop.
-constexpr size_t max_slice_hash_count = 1024;
 // A smaller fetch costs less than waking another event loop.
 constexpr size_t min_delegated_hash_count = 64;
-// A smaller read gains more from sharing requests and hash lanes with concurrent ones.
+// A smaller read is cached at once, and shares its look-ups with concurrent ones.
 constexpr size_t min_bulk_block_count = 16;
 
 }  // namespace
@@ -26,43 +24,8 @@ Task<Result<std::vector<Buffer>>> StoreClient::get_many(std::vector<Hash> hashes
   }
   std::vector<Buffer> contents(hashes.size());
   const BlockReferences objects{std::move(hashes)};
-  VARVE_CO_RETURN_IF_ERROR(co_await fetch_missing(objects, contents, cache_policy));
+  VARVE_CO_RETURN_IF_ERROR(co_await fetcher_.fetch_missing(objects, contents, cache_policy));
   co_return contents;
-}
-
-Task<Status> StoreClient::fetch_missing(const BlockReferences& blocks, std::span<Buffer> contents,
-                                        CachePolicy cache_policy) {
-  std::shared_ptr<ObjectFetcher::Receiver> receiver;
-  std::optional<bool> follows_hints;
-  for (size_t index = 0; index < contents.size(); ++index) {
-    if (index > 0 && index % max_slice_hash_count == 0) {
-      co_await context_.runtime.wait_for_next_iteration();
-    }
-    if (!contents[index].empty()) continue;
-    const Hash& hash = blocks.hashes[index];
-    std::optional<Buffer> cached;
-    if (hash.is_zero()) {
-      cached = zero_block_;
-    } else if (cache_policy != CachePolicy::verify) {
-      cached = cache_.find(hash, cache_policy != CachePolicy::prefetch);
-    }
-    if (cached) {
-      contents[index] = *std::move(cached);
-      continue;
-    }
-    if (receiver == nullptr) receiver = std::make_shared<ObjectFetcher::Receiver>(contents.size());
-    const LocationHint hint = blocks.get_hint(index);
-    if (hint.size > 0 && !follows_hints) follows_hints = fetcher_.should_follow_hint(hint);
-    fetcher_.start_fetch(hash, follows_hints.value_or(false) ? hint : LocationHint(), cache_policy,
-                         receiver, index);
-  }
-  if (receiver == nullptr) co_return Status();
-  while (receiver->missing_count > 0 && receiver->status.ok()) co_await receiver->is_done.wait();
-  VARVE_CO_RETURN_IF_ERROR(receiver->status);
-  for (size_t index = 0; index < contents.size(); ++index) {
-    if (contents[index].empty()) contents[index] = std::move(receiver->contents[index]);
-  }
-  co_return Status();
 }
 
 Task<Status> StoreClient::read_blocks(const BlockReferences& blocks, std::span<Buffer> contents) {
@@ -75,7 +38,7 @@ Task<Status> StoreClient::read_blocks(const BlockReferences& blocks, std::span<B
   if (is_large && !cache_.get_scan_filter().record_and_detect_reuse(blocks.hashes)) {
     return read_in_bulk(blocks, contents);
   }
-  return fetch_missing(blocks, contents, CachePolicy::retain);
+  return fetcher_.fetch_missing(blocks, contents, CachePolicy::retain);
 }
 
 Task<Status> StoreClient::read_in_bulk(const BlockReferences& blocks, std::span<Buffer> contents) {
@@ -94,7 +57,7 @@ Task<Status> StoreClient::read_in_bulk(const BlockReferences& blocks, std::span<
 Task<Result<std::vector<Buffer>>> StoreClient::run_bulk_fetch(BlockReferences blocks) {
   std::vector<Buffer> contents = co_await fetcher_.try_fetch_in_bulk(blocks);
   blocks.hints.clear();
-  VARVE_CO_RETURN_IF_ERROR(co_await fetch_missing(blocks, contents, CachePolicy::scan));
+  VARVE_CO_RETURN_IF_ERROR(co_await fetcher_.fetch_missing(blocks, contents, CachePolicy::scan));
   co_return contents;
 }
 
@@ -118,7 +81,7 @@ Task<Status> StoreClient::prefetch(BlockReferences blocks) {
 
 Task<Status> StoreClient::run_prefetch(BlockReferences blocks) {
   std::vector<Buffer> contents(blocks.hashes.size());
-  co_return co_await fetch_missing(blocks, contents, CachePolicy::prefetch);
+  co_return co_await fetcher_.fetch_missing(blocks, contents, CachePolicy::prefetch);
 }
 
 Task<Result<ScannedBlocks>> StoreClient::scan(BlockReferences blocks) {
@@ -137,13 +100,13 @@ Task<Result<ScannedBlocks>> StoreClient::run_scan(BlockReferences blocks) {
     scanned.contents = co_await fetcher_.try_fetch_in_bulk(blocks);
   }
   blocks.hints.clear();
-  VARVE_CO_RETURN_IF_ERROR(co_await fetch_missing(blocks, scanned.contents, CachePolicy::scan));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await fetcher_.fetch_missing(blocks, scanned.contents, CachePolicy::scan));
   co_return scanned;
 }
 
 std::optional<Buffer> StoreClient::find_cached(const Hash& hash) {
-  if (hash.is_zero()) return zero_block_;
-  return cache_.find(hash);
+  return fetcher_.find_cached(hash);
 }
 
 bool StoreClient::may_store_hints() const {

@@ -172,6 +172,16 @@ Task<Result<std::vector<EncodedObject>>> StorePeers::read(Request request, rpc::
                                     read_or_ask_store());
 }
 
+void StorePeers::defer_responses(size_t pending_count, size_t batch_size, NodeId destination) {
+  constexpr size_t min_pending_count = 48;
+  constexpr Duration max_delay = 400us;
+  if (pending_count < std::max(min_pending_count, 4 * batch_size)) return;
+  const Duration latency =
+      context_.health.get_smoothed_latency(destination, health::RequestKind::get);
+  context_.runtime.defer_events_until(context_.runtime.get_monotonic_time() +
+                                      std::min(latency / 10, max_delay));
+}
+
 Task<Status> StorePeers::publish_durable_offset(Request request) {
   request.awaits_publication = true;
   co_return (co_await exchange_messages(request, probe_objects_method, {})).status();
@@ -210,7 +220,8 @@ Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& chan
   TaskGroup hedge_timeout_task;
   if (request.handle_hedge_timeout && !is_background(request.priority))
     hedge_timeout_task.spawn(detect_hedge_timeout(request, channel, send_time));
-  const Semaphore::Permit permit = co_await channel.window.acquire(unit_count);
+  std::optional<Semaphore::Permit> permit = channel.window.try_acquire(unit_count);
+  if (!permit) permit = co_await channel.window.acquire(unit_count);
   send_time = context_.runtime.get_monotonic_time();
   Result<T> response = co_await exchange;
   if (response.ok()) {

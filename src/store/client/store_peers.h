@@ -74,9 +74,10 @@ class StorePeers {
     return is_writable(id) && context_.health.is_healthy(id, health::RequestKind::get);
   }
   bool is_busy(NodeId id) { return get_peer(id).is_busy; }
-  Duration get_mean_read_latency(NodeId id) const {
-    return context_.health.get_smoothed_latency(id, health::RequestKind::get);
-  }
+  // Called when batch_size reads have joined pending_count in flight. If they are few among many,
+  // lets the loop's events accumulate for a tenth of the latency of destination. That makes larger
+  // requests and replies, and saves wake-ups at both ends.
+  void defer_responses(size_t pending_count, size_t batch_size, NodeId destination);
   // The free space for blocks of a typical node, from recent responses; nullopt before the first.
   std::optional<uint64_t> get_headroom_bytes() const { return headroom_.get_headroom_bytes(); }
   HeadroomEstimator& get_headroom_estimator() { return headroom_; }
