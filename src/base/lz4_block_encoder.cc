@@ -13,6 +13,8 @@
 // extend_long_matches assert that bytes are equal, and both compare them. The passes before them
 // produce hints, and those after them only drop matches or move their beginnings forward.
 
+// With sanitizers, the compiler cannot unroll every loop that asks for it.
+#pragma clang diagnostic ignored "-Wpass-failed"
 #pragma clang attribute push(                                                                  \
     [[gnu::target("avx512f,avx512bw,avx512cd,avx512vl,avx512vbmi,avx512vbmi2,avx512vpopcntdq," \
                   "bmi,bmi2,popcnt")]],                                                        \
