@@ -12,6 +12,7 @@ inline constexpr rpc::Method change_method{0x0603};               // ChangeReque
 inline constexpr rpc::Method change_progress_method{0x0604};      // ChangeId, Activity
 inline constexpr rpc::Method node_report_method{0x0605};          // Empty, NodeReport
 inline constexpr rpc::Method controller_activity_method{0x0606};  // Empty, Activity
+inline constexpr rpc::Method large_catalog_method{0x0620};        // Empty, ClusterStatus
 
 // RevokeGrantsRequest, RevokeGrantsResponse. The previous release uses 0x0607.
 inline constexpr rpc::Method revoke_grants_method{0x060f};

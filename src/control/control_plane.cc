@@ -50,7 +50,8 @@ ControlPlane::ControlPlane(meta::NodeContext context, rpc::RpcServer& server, Se
       revocations_(services.revocations),
       history_(services.store, options.history_cache_bytes),
       status_collector_(context.get_unjournaled_context(),
-                        {options.probe_timeout, std::move(services.etcd_members)}),
+                        {options.probe_timeout, std::move(services.etcd_members),
+                         [this] { return find_controller_address(); }}),
       journal_(context, options.journal),
       executor_(context, services.disks, status_collector_, options.policy),
       inspector_(context, services.disks, history_, options.list_page_disk_count),
@@ -83,6 +84,9 @@ void ControlPlane::register_handlers(rpc::RpcServer& server) {
   server.register_message_handler<admin::Empty>(
       controller_activity_method,
       [this](const admin::Empty& /*request*/) { return report_activity(is_controller()); });
+  server.register_message_handler<admin::Empty>(
+      large_catalog_method,
+      [this](const admin::Empty& /*request*/) { return status_collector_.report_large_catalog(); });
 }
 
 // The control port accepts connections before the node has read the other nodes' revocations.

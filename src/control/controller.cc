@@ -9,6 +9,7 @@
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
 #include "disk/catalog/head_pins.h"
+#include "disk/catalog/operation_records.h"
 #include "disk/catalog/quota.h"
 #include "disk/catalog/snapshots.h"
 #include "gc/gc_scheduler.h"
@@ -55,6 +56,10 @@ Task<> Controller::run_leader_tasks() {
   ClusterMetrics metrics;
   uint64_t disk_count = 0;
   VersionUpgrade upgrade(context_, list_migrations());
+  bool has_operation_leases = false;
+  meta::PrefixWatcher lease_watcher(
+      context_.meta, disk::operation_lease_key_prefix,
+      [&](const std::vector<meta::KeyValue>& leases) { has_operation_leases = !leases.empty(); });
   TaskGroup tasks;
   tasks.spawn(failure_detector_.detect_failures());
   tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));
@@ -70,9 +75,11 @@ Task<> Controller::run_leader_tasks() {
       return services_.disks.call(&disk::DiskAdmin::expire_unowned_history);
     }));
   }
-  tasks.spawn(run_periodic_task("resume_operations", operation_check_interval, [this] {
-    return services_.disks.call_on_admin_loop(&disk::DiskAdmin::resume_operations);
-  }));
+  tasks.spawn(
+      run_periodic_task("resume_operations", operation_check_interval, [&]() -> Task<Status> {
+        while (!has_operation_leases) co_await lease_watcher.wait_for_change();
+        co_return co_await services_.disks.call_on_admin_loop(&disk::DiskAdmin::resume_operations);
+      }));
   tasks.spawn(run_periodic_task("drain", options_.drain_interval,
                                 [this] { return move_disks_off_draining_nodes(); }));
   tasks.spawn(run_periodic_task("balance", options_.balance_interval, [this] {

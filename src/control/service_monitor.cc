@@ -10,6 +10,8 @@ namespace {
 constexpr size_t max_suspect_count = 8;
 // The rotation checks each node within this many rounds.
 constexpr size_t max_rotation_round_count = 16;
+// A node that nobody suspects nearly always passes its check with the first observer.
+constexpr Duration rotation_hedge_delay = 50ms;
 constexpr Duration min_check_interval = 500ms;
 constexpr Duration success_lifetime = 5s;
 
@@ -34,7 +36,7 @@ void ServiceMonitor::check_next_nodes() {
     auto next = nodes.upper_bound(last_rotated_id_);
     if (next == nodes.end()) next = nodes.begin();
     last_rotated_id_ = next->first;
-    if (!next->second.is_removed()) start_check(next->first);
+    if (!next->second.is_removed()) start_check(next->first, rotation_hedge_delay);
   }
 }
 
@@ -44,14 +46,15 @@ bool ServiceMonitor::is_reached_by_observers(NodeId node_id) const {
          context_.runtime.get_monotonic_time() - entry->second < success_lifetime;
 }
 
-void ServiceMonitor::start_check(NodeId node_id) {
-  if (monitored_nodes_.insert(node_id).second) tasks_.spawn(monitor_node(node_id));
+void ServiceMonitor::start_check(NodeId node_id, Duration hedge_delay) {
+  if (monitored_nodes_.insert(node_id).second) tasks_.spawn(monitor_node(node_id, hedge_delay));
 }
 
-Task<> ServiceMonitor::monitor_node(NodeId node_id) {
+Task<> ServiceMonitor::monitor_node(NodeId node_id, Duration hedge_delay) {
   do {
     const MonotonicTime start_time = context_.runtime.get_monotonic_time();
-    apply_verdict(node_id, co_await meta::check_services(context_, node_id));
+    apply_verdict(node_id,
+                  co_await meta::check_services(context_, node_id, std::exchange(hedge_delay, {})));
     unchecked_nodes_.erase(node_id);
     co_await sleep_until(start_time + min_check_interval);
     const meta::NodeRecord* const node = context_.membership.find_node(node_id);

@@ -30,9 +30,9 @@ class ServiceMonitor {
   bool is_reached_by_observers(NodeId node_id) const;
 
  private:
-  void start_check(NodeId node_id);
+  void start_check(NodeId node_id, Duration hedge_delay = {});
   // Returns once the node has no blocked service.
-  Task<> monitor_node(NodeId node_id);
+  Task<> monitor_node(NodeId node_id, Duration hedge_delay);
   void apply_verdict(NodeId node_id, const health::ServiceVerdict& verdict);
 
   meta::NodeContext context_;

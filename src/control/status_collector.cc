@@ -18,7 +18,8 @@ namespace varve::control {
 namespace {
 
 constexpr size_t min_cached_record_count = 2000;
-constexpr Duration catalog_cache_lifetime = 60s;
+constexpr Duration cache_lifetime_per_record = 1ms;
+constexpr Duration max_cache_lifetime = 60s;
 // A read through the etcd client may first wait for a paused member.
 constexpr int etcd_timeout_factor = 3;
 
@@ -28,20 +29,28 @@ constexpr const char* read_barrier_key = "read_barrier";
 constexpr const char* write_probe_key = "write_probe";
 
 Task<Result<LogRecords>> read_log_records(meta::MetaStore& meta, meta::Revision revision) {
+  // Concurrent lists share a request.
+  std::optional<Result<log::LogNodeRecords>> log_nodes;
+  Condition has_log_nodes;
+  TaskGroup log_node_read;
+  log_node_read.spawn(
+      store_result(log::list_log_node_records(meta, revision), log_nodes, has_log_nodes));
+  std::vector<Task<Result<meta::ListResult>>> reads;
+  reads.push_back(meta.list(log::stream_key_prefix, revision));
+  reads.push_back(meta.list(std::string(meta::incarnation_key_prefix), revision));
+  reads.push_back(meta.list(log::stream_creator_key_prefix, revision));
+  std::vector<Result<meta::ListResult>> lists = co_await wait_for_all(std::move(reads));
+  co_await log_node_read.wait_until_empty();
   LogRecords records;
-  VARVE_CO_ASSIGN_OR_RETURN(records.log_nodes, co_await log::list_log_node_records(meta, revision));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult streams,
-                            co_await meta.list(log::stream_key_prefix, revision));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const meta::ListResult incarnations,
-      co_await meta.list(std::string(meta::incarnation_key_prefix), revision));
+  VARVE_CO_ASSIGN_OR_RETURN(records.log_nodes, *std::move(log_nodes));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult streams, std::move(lists[0]));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult incarnations, std::move(lists[1]));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult creators, std::move(lists[2]));
   for (const meta::KeyValue& entry : incarnations.entries) {
     uint32_t node_id = 0;
     if (absl::SimpleAtoi(entry.key.substr(meta::incarnation_key_prefix.size()), &node_id))
       records.start_revisions[NodeId{node_id}] = entry.revision;
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult creators,
-                            co_await meta.list(log::stream_creator_key_prefix, revision));
   std::map<std::string, meta::Revision> creation_revisions;
   for (const meta::KeyValue& entry : creators.entries)
     creation_revisions[entry.value] = entry.revision;
@@ -158,26 +167,53 @@ Task<> StatusCollector::probe_log(meta::Revision revision, ClusterObservation& o
 
 Task<> StatusCollector::probe_collection(ClusterObservation& observation) {
   const auto read_records = [&]() -> Task<Result<gc::GcCycleRecord>> {
-    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue lost_block,
-                              co_await context_.meta.get(meta::lost_block_key));
-    observation.lost_block_revision = lost_block.revision;
-    co_return co_await gc::read_cycle_record(context_.meta);
+    std::vector<std::string> keys{meta::lost_block_key, gc::cycle_key};
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context_.meta.get_many(std::move(keys)));
+    observation.lost_block_revision = entries[0].revision;
+    co_return parse_message<gc::GcCycleRecord>(to_bytes(entries[1].value));
   };
   observation.collection =
       co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor, read_records());
 }
 
+Task<Result<admin::ClusterStatus>> StatusCollector::report_large_catalog() {
+  if (cached_totals_.record_count < min_cached_record_count)
+    co_return absl::NotFoundError("this node has not counted a large catalog");
+  if (context_.runtime.get_monotonic_time() >= cache_expiry_time_ && refresh_task_.empty())
+    refresh_task_.spawn(refresh_catalog_totals());
+  admin::ClusterStatus status;
+  status.set_logical_bytes(cached_totals_.logical_bytes);
+  status.set_disk_count(cached_totals_.disk_count);
+  status.set_image_count(cached_totals_.image_count);
+  co_return status;
+}
+
+// The controller counts a large catalog for its metrics, which saves every other node the listing.
 Task<> StatusCollector::probe_catalog(ClusterObservation& observation) {
-  const bool is_large = cached_totals_.record_count >= min_cached_record_count;
-  if (!is_large) {
-    observation.catalog =
-        co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor, read_catalog_totals());
-    if (observation.catalog.ok()) co_return;
-  } else {
-    observation.catalog = cached_totals_;
-    if (context_.runtime.get_monotonic_time() < cache_expiry_time_) co_return;
+  Result<admin::ClusterStatus> totals = absl::NotFoundError("there is no controller");
+  if (const std::string address =
+          options_.find_controller_address ? options_.find_controller_address() : "";
+      !address.empty()) {
+    totals = co_await context_.rpc.call_with_message<admin::ClusterStatus>(
+        address, large_catalog_method, admin::Empty(), get_probe_timeout() / 2);
   }
-  if (refresh_task_.empty()) refresh_task_.spawn(refresh_catalog_totals());
+  if (!totals.ok()) totals = co_await report_large_catalog();
+  if (totals.ok()) {
+    observation.catalog = CatalogTotals{.logical_bytes = totals->logical_bytes(),
+                                        .disk_count = totals->disk_count(),
+                                        .image_count = totals->image_count()};
+    co_return;
+  }
+  observation.catalog =
+      co_await run_with_timeout(get_probe_timeout() * etcd_timeout_factor, read_catalog_totals());
+  if (!observation.catalog.ok() && refresh_task_.empty())
+    refresh_task_.spawn(refresh_catalog_totals());
+}
+
+MonotonicTime StatusCollector::compute_cache_expiry_time() const {
+  return context_.runtime.get_monotonic_time() +
+         std::min<Duration>(cache_lifetime_per_record * cached_totals_.record_count,
+                            max_cache_lifetime);
 }
 
 Task<> StatusCollector::refresh_catalog_totals() { (co_await read_catalog_totals()).IgnoreError(); }
@@ -187,7 +223,7 @@ Task<Result<CatalogTotals>> StatusCollector::read_catalog_totals() {
                                                        disk::disk_key_prefix, cached_revision_));
   meta::ListResult& listing = list.changes;
   if (listing.entries.empty() && list.key_count == cached_totals_.record_count) {
-    cache_expiry_time_ = context_.runtime.get_monotonic_time() + catalog_cache_lifetime;
+    cache_expiry_time_ = compute_cache_expiry_time();
     co_return cached_totals_;
   }
   if (listing.entries.size() != list.key_count) {
@@ -203,7 +239,7 @@ Task<Result<CatalogTotals>> StatusCollector::read_catalog_totals() {
   }
   cached_totals_ = totals;
   cached_revision_ = listing.revision;
-  cache_expiry_time_ = context_.runtime.get_monotonic_time() + catalog_cache_lifetime;
+  cache_expiry_time_ = compute_cache_expiry_time();
   co_return totals;
 }
 

@@ -16,6 +16,8 @@ struct StatusOptions {
   Duration probe_timeout = 1s;
   // A client of each single etcd member, by endpoint. They belong to the control loop.
   std::map<std::string, meta::MetaStore*> etcd_members;
+  // Returns the control address of the controller, or an empty string.
+  std::function<std::string()> find_controller_address = {};
 };
 
 struct CatalogTotals {
@@ -67,6 +69,9 @@ class StatusCollector {
   Task<admin::ClusterStatus> collect_status();
   // Writes to etcd, so that the log's records are not stale.
   Task<Result<ClusterObservation>> observe_current_state();
+  // The cached totals of the catalog, in the fields that they have in a status. Fails with
+  // kNotFound for a catalog that is small enough to count for each status.
+  Task<Result<admin::ClusterStatus>> report_large_catalog();
 
  private:
   // Reads the log's records at log_revision, unless that is zero.
@@ -80,6 +85,7 @@ class StatusCollector {
   Task<> probe_log(meta::Revision revision, ClusterObservation& observation);
   Task<> probe_collection(ClusterObservation& observation);
   Task<> probe_catalog(ClusterObservation& observation);
+  MonotonicTime compute_cache_expiry_time() const;
   Task<> refresh_catalog_totals();
   Task<Result<CatalogTotals>> read_catalog_totals();
 

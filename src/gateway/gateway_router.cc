@@ -423,7 +423,7 @@ Task<> GatewayRouter::watch_routes() {
     const MonotonicTime now = runtime_.get_monotonic_time();
     const bool is_ping_due = now >= ping_time;
     if (is_ping_due) {
-      ping_time = nbd::get_aligned_time(now, idle_ping_interval);
+      ping_time = get_aligned_time(now, idle_ping_interval);
       ping_servers_and_update_metrics();
     }
     if (is_ping_due || is_scan_due(now)) next_scan_time_ = scan_routes(now);
@@ -503,7 +503,7 @@ Task<> GatewayRouter::refresh_server_list() {
         runtime_.get_monotonic_time() + options_.server_list_refresh_interval;
     do {
       co_await sleep_until(
-          nbd::get_aligned_time(runtime_.get_monotonic_time(), server_list_retry_delay));
+          get_aligned_time(runtime_.get_monotonic_time(), server_list_retry_delay));
     } while (!is_server_list_suspect_ && runtime_.get_monotonic_time() < refresh_time);
   }
 }

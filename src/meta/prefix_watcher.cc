@@ -4,6 +4,7 @@
 
 #include "base/ids.h"
 #include "meta/watch_hub.h"
+#include "runtime/aligned_time.h"
 #include "runtime/runtime.h"
 
 namespace varve::meta {
@@ -103,10 +104,11 @@ Task<> PrefixWatcher::follow_changes() {
   }
 }
 
-// The watch stays open meanwhile, since a new one costs etcd a TLS handshake.
+// The watchers of one event loop refresh in the same iteration, and so share a request.
 Task<> PrefixWatcher::refresh_periodically() {
   while (true) {
-    co_await sleep_for(max_refresh_interval - draw_delay(max_refresh_interval / 2));
+    co_await sleep_until(
+        get_aligned_time(Scheduler::get_current().get_monotonic_time(), max_refresh_interval));
     (co_await refresh()).IgnoreError();
   }
 }

@@ -4,13 +4,9 @@
 
 #include "nbd/client_handshake.h"
 #include "nbd/multiplexed_connection.h"
+#include "runtime/aligned_time.h"
 
 namespace varve::nbd {
-
-// The first multiple of interval after time. Periodic tasks that sleep until then share a wake-up.
-inline MonotonicTime get_aligned_time(MonotonicTime time, Duration interval) {
-  return time - time.time_since_epoch() % interval + interval;
-}
 
 // How long recent handshakes and pings have taken, which shows the load of both sides.
 class ResponseTime {

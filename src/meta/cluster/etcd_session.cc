@@ -11,7 +11,11 @@ namespace varve::meta {
 namespace {
 
 constexpr char superseded_payload_type[] = "varve/superseded";
-constexpr Duration outage_timeout = 2500ms;
+// It covers an election. With poll_interval, it bounds the detection of an outage by 3 s.
+constexpr Duration outage_timeout = 2s;
+constexpr Duration poll_retry_delay = 500ms;
+// Only the poll reads the incarnation, if the watch of it is stalled.
+constexpr Duration max_poll_delay = 2500ms;
 // Callers may repeat a failed request at once, since one to etcd takes time.
 constexpr Duration refusal_delay = 100ms;
 constexpr Duration acceptance_poll_interval = 10ms;
@@ -224,22 +228,38 @@ Task<Status> EtcdSession::register_process(MetaStore& meta) {
 }
 
 Task<Status> EtcdSession::wait_until_superseded(MetaStore& meta) {
-  const auto observe_entries = [this](const std::vector<KeyValue>& entries) {
+  bool may_be_superseded = false;
+  Condition has_new_registration;
+  const auto observe_entries = [&](const std::vector<KeyValue>& entries) {
     for (const KeyValue& entry : entries) {
       if (uint32_t id = 0; absl::SimpleAtoi(entry.key.substr(incarnation_key_prefix.size()), &id))
         table_.observe_incarnation(NodeId{id}, get_value(entry.revision));
     }
+    const auto own_entry = std::ranges::find(entries, incarnation_key_, &KeyValue::key);
+    may_be_superseded = own_entry == entries.end() || own_entry->revision != incarnation_;
+    if (may_be_superseded) has_new_registration.notify_all();
   };
   PrefixWatcher watcher(meta, std::string(incarnation_key_prefix), observe_entries);
   const std::vector<std::string> keys{incarnation_key_};
+  TaskGroup outage_timer;
   // The start of the first poll since the last response.
-  for (MonotonicTime start_time = get_current_time();; co_await sleep_for(poll_interval)) {
-    if (last_response_time_.load() >= start_time) start_time = get_current_time();
+  MonotonicTime start_time = MonotonicTime::min();
+  for (MonotonicTime earliest_time = get_current_time() + poll_interval;;
+       earliest_time = get_current_time() + poll_retry_delay) {
+    while (!std::exchange(may_be_superseded, false)) {
+      const MonotonicTime due_time = std::clamp(last_response_time_.load() + poll_interval,
+                                                earliest_time, earliest_time + max_poll_delay);
+      if (get_current_time() >= due_time) break;
+      co_await has_new_registration.wait_until(due_time);
+    }
+    if (last_response_time_.load() >= start_time) {
+      start_time = get_current_time();
+      outage_timer.cancel_all();
+      outage_timer.spawn(detect_outage(start_time));
+    }
     Result<std::vector<KeyValue>> values =
         co_await run_with_timeout(outage_timeout, meta.get_many(keys));
-    if (last_response_time_.load() < start_time &&
-        get_current_time() - start_time >= outage_timeout)
-      lacks_etcd_ = true;
+    if (values.ok()) outage_timer.cancel_all();
     if (values.ok() && values->front().revision < incarnation_)
       values = co_await meta.get_current(keys);
     if (!values.ok() || values->front().revision == incarnation_) continue;
@@ -250,6 +270,13 @@ Task<Status> EtcdSession::wait_until_superseded(MetaStore& meta) {
     co_return make_superseded_error(
         fmt::format("another process has replaced this one as node {}", node_id_));
   }
+}
+
+Task<> EtcdSession::detect_outage(MonotonicTime poll_time) {
+  co_await sleep_until(poll_time + outage_timeout);
+  if (last_response_time_.load() >= poll_time) co_return;
+  lacks_etcd_ = true;
+  has_outage_begun_.notify_all();
 }
 
 Status EtcdSession::get_refusal() const {

@@ -6,6 +6,7 @@
 
 #include "meta/revision_floor.h"
 #include "rpc/incarnation_table.h"
+#include "runtime/condition.h"
 #include "runtime/runtime.h"
 
 namespace varve::meta {
@@ -31,7 +32,8 @@ class JournalGate {
 // Thread: register_process and wait_until_superseded on the control loop; the rest on any loop.
 class EtcdSession {
  public:
-  static constexpr Duration poll_interval = 500ms;
+  // etcd is polled once it has not responded to any request of the process for this long.
+  static constexpr Duration poll_interval = 950ms;
 
   // floor outlives this object. If it is null, the stores accept every state of etcd.
   EtcdSession(NodeId node_id, RevisionFloor* floor);
@@ -51,8 +53,10 @@ class EtcdSession {
   Task<Status> wait_until_superseded(MetaStore& meta);
   rpc::IncarnationTable& get_incarnation_table() { return table_; }
 
-  // True once polls have failed for 2.5 s, in which etcd has responded to no other request either.
+  // True once polls have failed for 2 s, in which etcd has responded to no other request either.
   bool lacks_etcd() const { return lacks_etcd_; }
+  // Is notified when lacks_etcd becomes true. Thread: the control loop.
+  Condition& get_outage_condition() { return has_outage_begun_; }
   MonotonicTime get_last_response_time() const { return last_response_time_; }
 
   // Why the process does not use etcd although it responds, or OK. While it is set, the stores send
@@ -64,6 +68,8 @@ class EtcdSession {
   class SessionStore;
   class JournaledStore;
 
+  Task<> detect_outage(MonotonicTime poll_time);
+
   const NodeId node_id_;
   const std::string incarnation_key_;
   RevisionFloor* const floor_;
@@ -71,6 +77,7 @@ class EtcdSession {
   std::atomic<Revision> incarnation_{};
   rpc::IncarnationTable table_;
   std::atomic<bool> lacks_etcd_ = false;
+  Condition has_outage_begun_;
   std::atomic<MonotonicTime> last_response_time_;
   mutable std::mutex refusal_mutex_;
   Status refusal_;

@@ -109,11 +109,13 @@ Task<Status> RollbackCheck::watch_for_rollback() {
     saver.spawn(save_progress_continually(services_.runtime.get_file_system(), directories_.front(),
                                           services_.floor));
   }
+  // add_report notifies it too.
+  Condition& needs_check = services_.session.get_outage_condition();
   for (;; co_await sleep_for(check_interval)) {
     // A store of the session that gets responses has an etcd that passes the floor.
-    if (!services_.session.lacks_etcd() && unverified_progress_.empty() &&
-        services_.session.get_refusal().ok()) {
-      continue;
+    while (!services_.session.lacks_etcd() && unverified_progress_.empty() &&
+           services_.session.get_refusal().ok()) {
+      co_await needs_check.wait();
     }
     const Result<Verdict> verdict = co_await check_etcd();
     if (verdict.ok() && verdict->refusal.ok()) continue;
@@ -189,6 +191,7 @@ void RollbackCheck::add_report(const ProgressReport& report) {
   if (precedes_recovery(Revision{report.revision()})) return;
   unverified_progress_[NodeId{report.node_id()}] = {Revision{report.revision()},
                                                     Revision{report.identity_revision()}};
+  services_.session.get_outage_condition().notify_all();
 }
 
 ProgressReport RollbackCheck::create_report() const {

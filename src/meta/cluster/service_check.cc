@@ -58,6 +58,11 @@ ReportTask request_report(NodeContext context, NodeId observer_id, ServiceProbeR
       observer->control_address(), probe_services_method, std::move(request), timeout);
 }
 
+ReportTask delay_report(Duration delay, ReportTask report) {
+  co_await sleep_for(delay);
+  co_return co_await report;
+}
+
 // Awaits all probes, or only until one finds that all services work. It omits errors.
 Task<Reports> collect_reports(std::vector<ReportTask> probes) {
   Reports reports;
@@ -77,7 +82,8 @@ Task<Reports> collect_reports(std::vector<ReportTask> probes) {
 }
 
 Task<Reports> query_observers(NodeContext context, const std::vector<NodeId>& observer_ids,
-                              const ServiceProbeRequest& request, bool has_references) {
+                              const ServiceProbeRequest& request, bool has_references,
+                              Duration hedge_delay = {}) {
   std::vector<ReportTask> calls;
   for (const NodeId observer_id : observer_ids) {
     ServiceProbeRequest observer_request = request;
@@ -85,7 +91,9 @@ Task<Reports> query_observers(NodeContext context, const std::vector<NodeId>& ob
       if (has_references && other_id != observer_id)
         observer_request.add_reference_node_ids(get_value(other_id));
     }
-    calls.push_back(request_report(context, observer_id, std::move(observer_request)));
+    ReportTask call = request_report(context, observer_id, std::move(observer_request));
+    const bool is_hedge = !calls.empty() && hedge_delay > 0s;
+    calls.push_back(is_hedge ? delay_report(hedge_delay, std::move(call)) : std::move(call));
   }
   return collect_reports(std::move(calls));
 }
@@ -107,7 +115,8 @@ const std::string& get_service_address(const NodeRecord& node, health::Service s
   }
 }
 
-Task<health::ServiceVerdict> check_services(NodeContext context, NodeId node_id) {
+Task<health::ServiceVerdict> check_services(NodeContext context, NodeId node_id,
+                                            Duration hedge_delay) {
   std::vector<NodeId> candidate_ids;
   for (const auto& [id, node] : context.membership.get_nodes()) {
     if (node.state() == NODE_STATE_UP && !context.health.is_slow(id)) candidate_ids.push_back(id);
@@ -117,7 +126,7 @@ Task<health::ServiceVerdict> check_services(NodeContext context, NodeId node_id)
   ServiceProbeRequest request;
   request.set_node_id(get_value(node_id));
   request.set_timeout_ns(screening_timeout.count());
-  Reports reports = co_await query_observers(context, observer_ids, request, false);
+  Reports reports = co_await query_observers(context, observer_ids, request, false, hedge_delay);
   std::optional<Result<ServiceProbeResponse>> own_report;
   const auto are_all_verified = [&] {
     return health::decide_service_verdict({}, reports).working_services.size() ==

@@ -17,7 +17,9 @@ const std::string& get_service_address(const NodeRecord& node, health::Service s
 
 // Has three observers use the node's services. It returns as soon as one has used them all, and
 // otherwise within 2 s.
-Task<health::ServiceVerdict> check_services(NodeContext context, NodeId node_id);
+// If hedge_delay is not zero, the first observer gets that long to find all services working alone.
+Task<health::ServiceVerdict> check_services(NodeContext context, NodeId node_id,
+                                            Duration hedge_delay = {});
 
 // An observer's part of check_services.
 Task<Result<health::ServiceProbeResponse>> probe_services(NodeContext context,

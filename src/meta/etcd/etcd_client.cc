@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/metrics.h"
+#include "runtime/aligned_time.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
@@ -15,7 +16,7 @@ namespace {
 constexpr size_t max_inline_parse_size = 16 * kibibyte;
 
 // Without this header, a member that is cut off from the leader keeps a watch open without events.
-constexpr const char* watch_header = "Grpc-Metadata-hasleader: true";
+constexpr const char* leader_requirement_header = "Grpc-Metadata-hasleader: true";
 
 constexpr int hedge_latency_multiple = 4;
 constexpr Duration early_hedge_interval = 3s;
@@ -100,11 +101,12 @@ bool EtcdClient::take_early_hedge() {
 Task<HttpResponse> EtcdClient::post_transaction(size_t member_index, std::string body,
                                                 bool is_idempotent) {
   const MonotonicTime start_time = get_current_time();
-  HttpResponse response =
-      co_await http_.post_request({.url = member_urls_[member_index] + "/v3/kv/txn",
-                                   .body = std::move(body),
-                                   .is_idempotent = is_idempotent,
-                                   .drain_timeout = 2 * options_.request_timeout});
+  HttpResponse response = co_await http_.post_request(
+      {.url = member_urls_[member_index] + "/v3/kv/txn",
+       .body = std::move(body),
+       .header = options_.uses_local_reads ? leader_requirement_header : "",
+       .is_idempotent = is_idempotent,
+       .drain_timeout = 2 * options_.request_timeout});
   if (response.status.ok()) {
     // The bound keeps one election or pause from delaying later hedges for long.
     const Duration latency = std::min(get_current_time() - start_time, 2 * get_hedge_delay());
@@ -132,8 +134,8 @@ Task<Result<EtcdResponse>> EtcdClient::decode_http_response(size_t member_index,
                          result.status());
   }
   add_revision_offset(result->revision);
-  for (std::vector<KeyValue>& range : result->ranges) {
-    for (KeyValue& entry : range) add_revision_offset(entry.revision);
+  for (RangeResponse& range : result->ranges) {
+    for (KeyValue& entry : range.entries) add_revision_offset(entry.revision);
   }
   co_return result;
 }
@@ -181,20 +183,22 @@ Task<Result<EtcdResponse>> EtcdClient::post_read(size_t member_index, std::strin
 }
 
 Task<Result<EtcdResponse>> EtcdClient::send_read(std::string body, MonotonicTime deadline,
-                                                 EtcdProgress floor) {
+                                                 EtcdProgress floor, int64_t hedge_factor) {
+  if (options_.uses_local_reads) body = convert_to_local_read(body);
   Outcome outcome;
   outcome.floor = floor;
   TaskGroup attempts;
   const size_t member_count = member_urls_.size();
   const size_t first_index = preferred_index_;
-  Duration delay = get_hedge_delay();
+  Duration delay = std::min(hedge_factor * get_hedge_delay(),
+                            std::max(get_hedge_delay(), options_.request_timeout / 2));
   const Duration max_delay = 4 * delay;
   const MonotonicTime logged_read_time = get_current_time() + max_delay;
   bool is_logged = false;
   for (size_t attempt_index = 0; !outcome.result && get_current_time() < deadline;
        ++attempt_index) {
     attempts.spawn(read_from_member((first_index + attempt_index) % member_count, body, outcome));
-    const bool is_early = attempt_index == 0 && take_early_hedge();
+    const bool is_early = attempt_index == 0 && hedge_factor == 1 && take_early_hedge();
     const MonotonicTime next_time =
         std::min(deadline, get_current_time() + (is_early ? options_.hedge_delay : delay));
     // A failure starts the next attempt at once, except after the last member of a round.
@@ -280,8 +284,8 @@ Task<> EtcdClient::commit_on_member(const Transaction& transaction, Outcome& out
 Task<Status> EtcdClient::verify_commit_response(size_t member_index, bool has_comparison,
                                                 EtcdProgress floor, EtcdResponse& response) {
   if (has_comparison && !response.has_succeeded) {
-    if (response.ranges.empty() || response.ranges.back().empty() ||
-        response.ranges.back().front().revision < floor.identity_revision) {
+    if (response.ranges.empty() || response.ranges.back().entries.empty() ||
+        response.ranges.back().entries.front().revision < floor.identity_revision) {
       co_return make_missing_key_error(member_index, floor);
     }
     response.ranges.pop_back();
@@ -317,18 +321,24 @@ Task<> EtcdClient::abandon_stalled_commit(Outcome& outcome) {
 
 // A watch stays on its member for as long as that responds, whichever member is preferred: under
 // load the preference changes often, and each new watch costs etcd a read and a TLS handshake.
-Task<> EtcdClient::wait_for_watch(std::string body) {
+Task<> EtcdClient::watch_prefix(std::string prefix, Revision revision,
+                                ChangeHandler handle_changes) {
   const size_t member_index = preferred_index_;
   const MemberHealth& health = member_healths_[member_index];
   const uint64_t initial_failure_count = health.failed_probe_count;
-  Outcome outcome;
+  std::optional<Status> error;
+  Condition has_failed;
   TaskGroup watch;
-  watch.spawn(watch_on_member(member_index, std::move(body), outcome));
-  while (!outcome.result && health.failed_probe_count == initial_failure_count) {
-    if (co_await outcome.has_changed.wait_for(options_.watch_probe_interval)) break;
+  watch.spawn(store_result(
+      watch_on_member(member_index, std::move(prefix), revision, std::move(handle_changes)), error,
+      has_failed));
+  while (!error && health.failed_probe_count == initial_failure_count) {
+    if (co_await has_failed.wait_until(
+            get_aligned_time(get_current_time(), options_.watch_probe_interval)))
+      break;
     co_await probe_member_if_due(member_index);
   }
-  if (outcome.result && !outcome.result->ok()) co_await sleep_for(options_.hedge_delay);
+  if (error && !absl::IsOutOfRange(*error)) co_await sleep_for(options_.hedge_delay);
 }
 
 Task<Status> EtcdClient::follow_changes(Revision revision, EtcdProgress floor,
@@ -339,13 +349,18 @@ Task<Status> EtcdClient::follow_changes(Revision revision, EtcdProgress floor,
   const std::string probe = convert_to_logged_read(encode_get_request(options_.key_prefix, {""}));
   VARVE_CO_RETURN_IF_ERROR(
       co_await run_with_timeout(options_.request_timeout, post_read(member_index, probe, floor)));
+  co_return co_await watch_on_member(member_index, "", revision, std::move(handle_changes));
+}
+
+Task<Status> EtcdClient::watch_on_member(size_t member_index, std::string prefix, Revision revision,
+                                         ChangeHandler handle_changes) {
   count_request("watch");
   Status error;
   Condition has_ended;
   HttpRequest request{
       .url = member_urls_[member_index] + "/v3/watch",
-      .body = encode_watch_request(options_.key_prefix, "", convert_to_etcd_revision(revision)),
-      .header = watch_header,
+      .body = encode_watch_request(options_.key_prefix, prefix, convert_to_etcd_revision(revision)),
+      .header = leader_requirement_header,
       .is_idempotent = false};
   request.handle_lines = [&](std::string_view lines) {
     Result<std::vector<Change>> changes = decode_watch_lines(options_.key_prefix, lines);
@@ -381,20 +396,6 @@ Task<> EtcdClient::probe_member_if_due(size_t member_index) {
       read_from_member(member_index, encode_get_request(options_.key_prefix, {""}), outcome));
   co_await outcome.has_changed.wait_for(options_.watch_probe_interval + get_hedge_delay());
   if (!outcome.result) ++health.failed_probe_count;
-}
-
-Task<> EtcdClient::watch_on_member(size_t member_index, std::string body, Outcome& outcome) {
-  count_request("watch");
-  const HttpResponse response =
-      co_await http_.post_request({.url = member_urls_[member_index] + "/v3/watch",
-                                   .body = std::move(body),
-                                   .header = watch_header,
-                                   .is_response_complete = has_watch_ended});
-  if (has_watch_fired(response.body)) {
-    outcome.set_result(EtcdResponse());
-  } else {
-    outcome.set_result(absl::UnavailableError("the watch has failed"));
-  }
 }
 
 }  // namespace varve::meta

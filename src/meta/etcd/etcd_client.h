@@ -24,7 +24,11 @@ struct EtcdOptions {
   Duration hedge_delay = 150ms;
   // While any watch is open, the process probes its member after this long without a response.
   Duration watch_probe_interval = 2s;
+  // Of the first page of a list. The later pages of a long list have up to ten times as many keys.
   size_t list_page_size = 1000;
+  // A member that has a leader serves plain reads without asking it, at a third of the cost. One
+  // that is cut off from its peers then responds for another election timeout.
+  bool uses_local_reads = false;
 };
 
 // Sends requests to the members of an etcd cluster, preferring the one that last responded to a
@@ -39,15 +43,17 @@ class EtcdClient {
   Revision convert_to_etcd_revision(Revision revision) const;
 
   // Hedges and retries a read-only transaction until deadline. A member that is below floor, whose
-  // identity_revision is that of the required_key, counts as unresponsive.
+  // identity_revision is that of the required_key, counts as unresponsive. hedge_factor
+  // multiplies the hedge delay, for a read that is known to be large.
   Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime deadline,
-                                       EtcdProgress floor = {});
+                                       EtcdProgress floor = {}, int64_t hedge_factor = 1);
   // Sends a transaction to at most one member, once. Fails before deadline if that member turns out
   // to be unresponsive, or if a change of leader has probably dropped the proposal.
   Task<Result<EtcdResponse>> send_commit(const Transaction& transaction, MonotonicTime deadline,
                                          EtcdProgress floor = {});
-  // Returns when the watch has fired or failed, or when its member has not responded to a probe.
-  Task<> wait_for_watch(std::string body);
+  // Passes the changes of the keys with prefix after revision to handle_changes. Returns when the
+  // watch has failed, or when its member has not responded to a probe.
+  Task<> watch_prefix(std::string prefix, Revision revision, ChangeHandler handle_changes);
   // Like MetaStore::follow_changes, on a member that is not below floor.
   Task<Status> follow_changes(Revision revision, EtcdProgress floor, ChangeHandler handle_changes);
   // Returns the client URLs of all members of the first endpoint's etcd. It has no timeout.
@@ -82,7 +88,9 @@ class EtcdClient {
   Task<> read_from_member(size_t member_index, std::string body, Outcome& outcome);
   Task<> commit_on_member(const Transaction& transaction, Outcome& outcome);
   Task<> abandon_stalled_commit(Outcome& outcome);
-  Task<> watch_on_member(size_t member_index, std::string body, Outcome& outcome);
+  // Returns only with an error.
+  Task<Status> watch_on_member(size_t member_index, std::string prefix, Revision revision,
+                               ChangeHandler handle_changes);
   Task<> probe_member_if_due(size_t member_index);
   // Moves the preference to a member that completes a linearizable read.
   Task<Status> probe_members(EtcdProgress floor);

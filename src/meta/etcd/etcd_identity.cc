@@ -84,7 +84,8 @@ class EtcdJoiner {
                            keys.size());
     }
     const auto get_revision = [&](size_t index) {
-      return response.ranges[index].empty() ? Revision{} : response.ranges[index].front().revision;
+      const std::vector<KeyValue>& entries = response.ranges[index].entries;
+      return entries.empty() ? Revision{} : entries.front().revision;
     };
     MemberState state{.etcd_cluster_id = response.etcd_cluster_id,
                       .has_node_identity = get_revision(0) != Revision{},
@@ -118,9 +119,10 @@ class EtcdJoiner {
     VARVE_CO_ASSIGN_OR_RETURN(
         const EtcdResponse nodes,
         co_await member.client->send_read(
-            encode_list_request(options.key_prefix, node_key_prefix, node_key_prefix, {}, 1),
+            encode_list_request(options.key_prefix, {{.prefix = node_key_prefix, .limit = 1}}),
             compute_deadline(member)));
-    if (nodes.key_count > 0 || !find_running_peer_) co_return Status();
+    if (std::ranges::any_of(nodes.ranges, &RangeResponse::key_count) || !find_running_peer_)
+      co_return Status();
     const std::optional<NodeId> peer_id = co_await find_running_peer_();
     if (!peer_id) co_return Status();
     co_return make_error(StatusCode::kUnavailable,

@@ -37,14 +37,6 @@ Json encode_required_key(const std::string& key_prefix, const RequiredKey& requi
           {"mod_revision", std::to_string(highest_refused_revision)}};
 }
 
-std::string encode_range_request(Json range, const std::string& first_key,
-                                 const std::string& prefix, size_t limit) {
-  range["key"] = encode_bytes(first_key);
-  range["range_end"] = encode_bytes(get_prefix_end(prefix));
-  range["limit"] = std::to_string(limit);
-  return Json{{"success", Json::array({{{"request_range", std::move(range)}}})}}.dump();
-}
-
 // The gateway omits fields that have their default value, and writes 64-bit integers as strings.
 // The decoders throw std::exception on malformed input.
 template <typename Integer = int64_t>
@@ -60,15 +52,16 @@ std::string decode_bytes(const Json& object, const char* name) {
   return bytes;
 }
 
-std::vector<KeyValue> decode_range(const std::string& key_prefix, const Json& range) {
-  std::vector<KeyValue> entries;
-  if (!range.contains("kvs")) return entries;
-  for (const Json& entry : range.at("kvs")) {
-    entries.push_back({.key = decode_bytes(entry, "key").substr(key_prefix.size()),
-                       .value = decode_bytes(entry, "value"),
-                       .revision = Revision{decode_integer(entry, "mod_revision")}});
+RangeResponse decode_range(const std::string& key_prefix, const Json& json) {
+  RangeResponse range{.has_more = json.value("more", false),
+                      .key_count = decode_integer<size_t>(json, "count")};
+  if (!json.contains("kvs")) return range;
+  for (const Json& entry : json.at("kvs")) {
+    range.entries.push_back({.key = decode_bytes(entry, "key").substr(key_prefix.size()),
+                             .value = decode_bytes(entry, "value"),
+                             .revision = Revision{decode_integer(entry, "mod_revision")}});
   }
-  return entries;
+  return range;
 }
 
 Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& document) {
@@ -93,10 +86,7 @@ Result<EtcdResponse> decode_document(const std::string& key_prefix, const Json& 
   if (!document.contains("responses")) return response;
   for (const Json& result : document.at("responses")) {
     const auto range = result.find("response_range");
-    if (range == result.end()) continue;
-    response.ranges.push_back(decode_range(key_prefix, *range));
-    response.has_more = range->value("more", false);
-    response.key_count = decode_integer(*range, "count");
+    if (range != result.end()) response.ranges.push_back(decode_range(key_prefix, *range));
   }
   return response;
 }
@@ -134,16 +124,26 @@ std::string encode_commit_request(const std::string& key_prefix, const Transacti
   return request.dump();
 }
 
-std::string encode_list_request(const std::string& key_prefix, const std::string& prefix,
-                                const std::string& first_key, Revision revision, size_t limit) {
-  return encode_range_request({{"revision", std::to_string(get_value(revision))}},
-                              key_prefix + first_key, key_prefix + prefix, limit);
+std::string encode_list_request(const std::string& key_prefix,
+                                const std::vector<RangeRequest>& ranges) {
+  Json operations = Json::array();
+  for (const RangeRequest& range : ranges) {
+    Json operation{{"key", encode_bytes(key_prefix + range.first_key)},
+                   {"range_end", encode_bytes(get_prefix_end(key_prefix + range.prefix))},
+                   {"limit", std::to_string(range.limit)},
+                   {"revision", std::to_string(get_value(range.revision))}};
+    // With this filter, etcd reads every value of the range, whatever the limit.
+    if (range.known_revision != Revision{})
+      operation["min_mod_revision"] = std::to_string(get_value(range.known_revision) + 1);
+    operations.push_back({{"request_range", std::move(operation)}});
+  }
+  return Json{{"success", std::move(operations)}}.dump();
 }
 
-std::string encode_change_list_request(const std::string& key_prefix, const std::string& prefix,
-                                       Revision known_revision, size_t limit) {
-  return encode_range_request({{"min_mod_revision", std::to_string(get_value(known_revision) + 1)}},
-                              key_prefix + prefix, key_prefix + prefix, limit);
+std::string convert_to_local_read(const std::string& request) {
+  Json transaction = Json::parse(request);
+  for (Json& operation : transaction["success"]) operation["request_range"]["serializable"] = true;
+  return transaction.dump();
 }
 
 // etcd logs a transaction if either branch writes. Without comparisons, "failure" never runs.
@@ -222,17 +222,6 @@ Result<std::vector<Change>> decode_watch_lines(const std::string& key_prefix,
                       error.what());
   }
   return changes;
-}
-
-// Keys and values are Base64, so a quoted field name cannot occur inside one.
-bool has_watch_fired(std::string_view stream) {
-  return stream.find(R"("events":)") != std::string_view::npos ||
-         stream.find(R"("compact_revision":)") != std::string_view::npos;
-}
-
-bool has_watch_ended(std::string_view stream) {
-  return has_watch_fired(stream) || stream.find(R"("error":)") != std::string_view::npos ||
-         stream.find(R"("cancel_reason":)") != std::string_view::npos;
 }
 
 }  // namespace varve::meta

@@ -7,15 +7,28 @@
 
 namespace varve::meta {
 
+// Up to limit keys with prefix, from first_key.
+struct RangeRequest {
+  std::string prefix;
+  std::string first_key = prefix;
+  size_t limit = 0;
+  Revision revision{};        // Of the snapshot; zero selects the newest.
+  Revision known_revision{};  // Omits the keys that were last modified at or before it.
+};
+
+struct RangeResponse {
+  std::vector<KeyValue> entries;
+  bool has_more = false;  // The range continues past its limit.
+  size_t key_count = 0;   // Before any limit or filter.
+};
+
 // The response to a transaction.
 struct EtcdResponse {
   Revision revision{};
   int64_t raft_term = 0;
   uint64_t etcd_cluster_id = 0;
   bool has_succeeded = false;  // All comparisons held.
-  bool has_more = false;       // The range continues past its limit.
-  size_t key_count = 0;        // In the last range, before any limit or filter.
-  std::vector<std::vector<KeyValue>> ranges;
+  std::vector<RangeResponse> ranges;
 };
 
 // A key that must exist, and must have been modified at min_revision or later.
@@ -24,18 +37,16 @@ struct RequiredKey {
   Revision min_revision{};
 };
 
-// These four are transactions, for /v3/kv/txn. The response has one range per key.
+// These three are transactions, for /v3/kv/txn. The response has one range per key.
 std::string encode_get_request(const std::string& key_prefix, const std::vector<std::string>& keys);
 // If a comparison fails, the response has one range per comparison. A required_key whose key is not
 // empty adds a last comparison.
 std::string encode_commit_request(const std::string& key_prefix, const Transaction& transaction,
                                   const RequiredKey& required_key);
-// The response has one range: up to limit keys with prefix, from first_key.
-std::string encode_list_request(const std::string& key_prefix, const std::string& prefix,
-                                const std::string& first_key, Revision revision, size_t limit);
-// The response has one range: up to limit keys with prefix that changed after known_revision.
-std::string encode_change_list_request(const std::string& key_prefix, const std::string& prefix,
-                                       Revision known_revision, size_t limit);
+std::string encode_list_request(const std::string& key_prefix,
+                                const std::vector<RangeRequest>& ranges);
+// Makes a member serve a get or list request from its own data, without asking the leader.
+std::string convert_to_local_read(const std::string& request);
 // Makes a get or list request pass through the Raft log, without changing any key.
 std::string convert_to_logged_read(const std::string& request);
 // Makes a get or list request, logged or not, succeed only if required_key is met.
@@ -53,9 +64,5 @@ Result<std::vector<std::string>> decode_member_urls(const std::string& body);
 // For complete lines of the stream of a watch. A compacted revision is kOutOfRange.
 Result<std::vector<Change>> decode_watch_lines(const std::string& key_prefix,
                                                std::string_view lines);
-// True if the stream of a watch reports a change, or that its revision has been compacted.
-bool has_watch_fired(std::string_view stream);
-// True if the stream of a watch has fired, or reports that it has failed.
-bool has_watch_ended(std::string_view stream);
 
 }  // namespace varve::meta

@@ -7,7 +7,8 @@
 namespace varve::meta {
 
 // The production MetaStore. Gets that are issued in one iteration of the loop, or while an
-// earlier request is in flight, share one request. Thread: owned by one event loop.
+// earlier request is in flight, share one request. So do the lists of the newest snapshot in one
+// iteration. Thread: owned by one event loop.
 class EtcdStore final : public MetaStore {
  public:
   // client must outlive this store.
@@ -38,12 +39,35 @@ class EtcdStore final : public MetaStore {
     Semaphore slot{1};
   };
 
+  struct ListBatch {
+    std::vector<RangeRequest> ranges;
+    std::optional<Result<EtcdResponse>> response;
+    Condition has_response;
+  };
+  struct Page {
+    RangeResponse range;
+    Revision revision{};  // The newest one of etcd.
+  };
+
+  // It stays open between two calls of wait_for_change, since a new one costs a TLS handshake.
+  struct Watch {
+    Revision start_revision{};
+    Revision last_change_revision{};
+    bool has_ended = false;
+    Condition has_changed;
+  };
+
   static constexpr size_t max_concurrent_commit_count = 8;
 
   // Reads keys in one request.
   Task<Result<std::vector<KeyValue>>> get_in_batch(GetQueue& queue, std::span<std::string> keys);
   Task<> send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch);
-  Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime start_time);
+  // The revisions of range have no recovery offset.
+  Task<Result<Page>> read_page(RangeRequest range);
+  Task<> send_list_batch(std::shared_ptr<ListBatch> batch);
+  Task<> run_watch(std::string prefix, std::shared_ptr<Watch> watch);
+  Task<Result<EtcdResponse>> send_read(std::string body, MonotonicTime start_time,
+                                       int64_t hedge_factor = 1);
   // A snapshot of a lower recovery count counts as compacted.
   Result<Revision> convert_snapshot_revision(Revision revision) const;
   EtcdProgress get_floor_progress() const;
@@ -56,6 +80,8 @@ class EtcdStore final : public MetaStore {
   MonotonicTime last_response_time_;
   GetQueue plain_gets_;
   GetQueue logged_gets_{.is_logged = true};
+  std::shared_ptr<ListBatch> open_list_batch_;
+  std::map<std::string, std::shared_ptr<Watch>> watches_;  // By prefix.
   Semaphore commit_slots_{max_concurrent_commit_count};
   TaskGroup tasks_;
 };

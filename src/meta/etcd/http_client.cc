@@ -56,9 +56,7 @@ struct HttpClient::Transfer : std::enable_shared_from_this<Transfer> {
     body.append(data, size);
     if (transfer.request.handle_lines && std::string_view(data, size).find('\n') != body.npos)
       transfer.client->post_complete_lines(transfer);
-    const auto is_complete = transfer.request.is_response_complete;
-    transfer.has_ended_early = is_complete != nullptr && is_complete(body);
-    return transfer.has_ended_early ? 0 : size;
+    return size;
   }
 
   // libcurl resends a request by itself if a reused connection closes without a response.
@@ -80,7 +78,6 @@ struct HttpClient::Transfer : std::enable_shared_from_this<Transfer> {
   CURL* handle = nullptr;
   curl_slist* headers = nullptr;
   std::array<char, CURL_ERROR_SIZE> error_message{};
-  bool has_ended_early = false;
   HttpResponse response;
 
   Condition is_complete;  // Used by origin.
@@ -211,7 +208,7 @@ void HttpClient::finish_transfer(CURL* handle, CURLcode result) {
   const std::shared_ptr<Transfer> transfer = active_transfers_.extract(handle).mapped();
   curl_easy_getinfo(handle, CURLINFO_RESPONSE_CODE, &transfer->response.status_code);
   if (result == CURLE_OK) export_certificate_expiry(handle, transfer->request.url);
-  if (result != CURLE_OK && !transfer->has_ended_early) {
+  if (result != CURLE_OK) {
     const char* detail = transfer->error_message.data();
     transfer->response.status =
         absl::UnavailableError(*detail != '\0' ? detail : curl_easy_strerror(result));

@@ -22,9 +22,6 @@ struct HttpRequest {
   // If not zero, the transfer is aborted after this long, and not by a cancellation once it has
   // been sent: an abort closes the connection, and a TLS handshake costs more than a request.
   Duration drain_timeout{};
-  // For a streamed response: ends the transfer successfully when it returns true for the body so
-  // far. It runs on the client's thread.
-  bool (*is_response_complete)(std::string_view body) = nullptr;
   // If set, it gets the response on the caller's event loop, in parts that end with a newline.
   std::function<void(std::string_view lines)> handle_lines = {};
 };

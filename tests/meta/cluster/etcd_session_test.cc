@@ -1,5 +1,6 @@
 #include "meta/cluster/etcd_session.h"
 
+#include "runtime/combinators.h"
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
@@ -85,6 +86,25 @@ TEST_F(EtcdSessionTest, PollsThatFailAtOnceAreNoOutageBeforeItsTimeout) {
   EXPECT_FALSE(first_.lacks_etcd());
   run(first_.wait_until_superseded(*first_store_), 3s).IgnoreError();
   EXPECT_TRUE(first_.lacks_etcd());
+}
+
+TEST_F(EtcdSessionTest, OutageIsDetectedWithinThreeSecondsOfAnyResponse) {
+  get_etcd().get_options().request_timeout = 1h;
+  std::optional<Status> status;
+  Condition has_status;
+  const Scheduler::Scope scope(get_driver());
+  TaskGroup poll;
+  poll.spawn(store_result(first_.wait_until_superseded(*first_store_), status, has_status));
+  for (Duration phase = 0ms; phase < 4s; phase += 170ms) {
+    get_etcd().get_options().is_available = true;
+    run_for(5s + phase);
+    EXPECT_OK(run(first_store_->get("a")));
+    get_etcd().get_options().is_available = false;
+    run_for(1900ms);
+    EXPECT_FALSE(first_.lacks_etcd());
+    run_for(1100ms);
+    EXPECT_TRUE(first_.lacks_etcd());
+  }
 }
 
 TEST_F(EtcdSessionTest, OnlyATransactionWithAPutRaisesTheIdentityKey) {

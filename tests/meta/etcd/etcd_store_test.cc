@@ -104,6 +104,12 @@ class EtcdStoreTest : public UringTest {
         .value();
   }
 
+  static double count_requests(const char* kind) {
+    return get_counter("varve_etcd_requests_total", "Requests sent to etcd members",
+                       {{"kind", kind}})
+        .Value();
+  }
+
   Task<> watch_prefix(std::string prefix, Revision revision) {
     co_await store_->wait_for_change(std::move(prefix), revision);
   }
@@ -203,7 +209,7 @@ TEST_F(EtcdStoreTest, LoggedReadReturnsTheValueAndCreatesNoRevision) {
       convert_to_logged_read(encode_get_request(options_.key_prefix, {"a"}));
   const EtcdResponse response =
       run(client_->send_read(request, runtime_->get_monotonic_time() + 1min)).value();
-  EXPECT_EQ(response.ranges.at(0).at(0).value, "1");
+  EXPECT_EQ(response.ranges.at(0).entries.at(0).value, "1");
   EXPECT_EQ(response.revision, revision);
 }
 
@@ -234,6 +240,78 @@ TEST_F(EtcdStoreTest, CoalescesConcurrentCurrentGetsWithoutChangingTheRevision) 
   EXPECT_EQ(values[42].value().at(2).key, "k42");
   EXPECT_EQ(values[99].value().at(2).value, "last");
   EXPECT_EQ(put("next", ""), get_next(revision));
+}
+
+TEST_F(EtcdStoreTest, ConcurrentListsShareARequestUnlessTheyNameASnapshot) {
+  options_.hedge_delay = 1min;
+  options_.list_page_size = 2;
+  start_cluster(1);
+  const Revision revision = put("a/1", "");
+  for (const char* key : {"a/2", "a/3", "b/1"}) put(key, "");
+  const double initial_read_count = count_requests("read");
+  std::vector<Task<Result<ListResult>>> lists;
+  for (const char* prefix : {"a/", "b/", "c/"}) lists.push_back(store_->list(prefix));
+  lists.push_back(store_->list("a/", revision));
+  std::vector<size_t> sizes;
+  for (const Result<ListResult>& list : run(wait_for_all(std::move(lists))))
+    sizes.push_back(list.value().entries.size());
+  EXPECT_THAT(sizes, testing::ElementsAre(3, 1, 0, 1));
+  // The shared request, the second page of "a/", and the snapshot.
+  EXPECT_EQ(count_requests("read") - initial_read_count, 3);
+}
+
+TEST_F(EtcdStoreTest, PagesOfALongListGrow) {
+  options_.hedge_delay = 1min;
+  options_.list_page_size = 2;
+  start_cluster(1);
+  Transaction transaction;
+  for (int index = 100; index < 180; ++index) transaction.put(fmt::format("d/{}", index), {}, "");
+  ASSERT_TRUE(run(commit_transaction(*store_, {}, transaction)).value().is_applied);
+  const double initial_read_count = count_requests("read");
+  const ListResult list = run(store_->list("d/")).value();
+  ASSERT_EQ(list.entries.size(), 80);
+  EXPECT_EQ(list.entries.back().key, "d/179");
+  EXPECT_EQ(count_requests("read") - initial_read_count, 9);
+}
+
+TEST_F(EtcdStoreTest, OneWatchServesSuccessiveWaits) {
+  options_.watch_probe_interval = 1h;
+  start_cluster(1);
+  const Revision first_revision = put("w/a", "");
+  const double initial_watch_count = count_requests("watch");
+  Revision revision = first_revision;
+  for (int count = 0; count < 3; ++count) {
+    watches_.spawn(watch_prefix("w/", revision));
+    run_for(50ms);
+    EXPECT_EQ(watches_.size(), 1);
+    revision = put("w/a", "", revision);
+    EXPECT_OK(run(run_with_timeout(1min, wait_for_watches())));
+  }
+  // It remembers a change that had no waiter, too.
+  put("w/b", "");
+  run_for(50ms);
+  watches_.spawn(watch_prefix("w/", revision));
+  EXPECT_OK(run(run_with_timeout(1min, wait_for_watches())));
+  EXPECT_EQ(count_requests("watch") - initial_watch_count, 1);
+  watches_.spawn(watch_prefix("w/", get_next(first_revision, -1)));
+  EXPECT_OK(run(run_with_timeout(1min, wait_for_watches())));
+  EXPECT_EQ(count_requests("watch") - initial_watch_count, 2);
+}
+
+TEST_F(EtcdStoreTest, LocalReadNeedsAMemberWithALeader) {
+  start_cluster(2);
+  put("a", "1");
+  options_.uses_local_reads = true;
+  options_.request_timeout = 1s;
+  options_.endpoints.pop_back();
+  connect_client();
+  const auto wait_until_read_result_is = [&](bool is_ok) -> Task<Status> {
+    while ((co_await store_->get("a")).ok() != is_ok) co_await sleep_for(10ms);
+    co_return Status();
+  };
+  EXPECT_OK(run(run_with_timeout(1min, wait_until_read_result_is(true))));
+  ::kill(pids_[1], SIGKILL);
+  EXPECT_OK(run(run_with_timeout(1min, wait_until_read_result_is(false))));
 }
 
 TEST_F(EtcdStoreTest, WatchFiresForItsPrefixAndForACompactedRevision) {
