@@ -88,6 +88,10 @@ class SecuredCluster(Cluster):
         return status["health"] != "unavailable" and all(
             node["state"] in ("up", "draining") or node["removed"] for node in status["nodes"])
 
+    def list_pids(self, kind: str) -> list[int]:
+        """kind is "node" or "etcd"."""
+        return [process.pid for name, process in self._processes.items() if name.startswith(kind)]
+
     def stop_node(self, node_id: int) -> None:
         self._processes[f"node-{node_id}"].kill()
         self._processes[f"node-{node_id}"].wait()
