@@ -19,6 +19,8 @@ constexpr size_t max_total_timeout_doubling_count = 2;
 // After a restart nothing suggests that the former server has failed, and all gateways may be
 // connecting to it.
 constexpr Duration former_server_response_timeout = 1s;
+// After a restart, this many disks of one former server search for another at once.
+constexpr size_t max_restart_search_count = 2;
 constexpr Duration server_list_retry_delay = 1s;
 constexpr Duration idle_ping_interval = 1s;
 constexpr Duration former_server_poll_interval = 1s;
@@ -245,10 +247,42 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::resume_export(nbd::ExportChoice c
 
 Task<Result<nbd::OpenedExport>> GatewayRouter::resume_after_restart(nbd::ExportChoice choice,
                                                                     std::string former_address) {
-  if (former_address.empty()) return open_export(std::move(choice), true);
-  return hedge_at_former_server(
+  if (former_address.empty()) co_return co_await open_export(std::move(choice), true);
+  FormerServer& former = former_servers_[former_address];
+  if (former.search_count >= max_restart_search_count) {
+    if (auto opened = co_await resume_at_former_server(choice, former_address, former))
+      co_return *std::move(opened);
+  }
+  ++former.search_count;
+  const absl::Cleanup end_search = [&former] { --former.search_count; };
+  Result<nbd::OpenedExport> opened = co_await hedge_at_former_server(
       open_on_any_server(choice, former_address, OpenReason::gateway_restart), choice,
       former_address);
+  if (opened.ok() && opened->address != former_address && !opened->may_be_relayed &&
+      !get_server(former_address).has_recent_reply(former_server_response_timeout)) {
+    former.has_failed.set_value(true);
+  }
+  co_return opened;
+}
+
+// A search costs other nodes connections and reads of etcd. If all disks of all gateways searched
+// while their servers are busy with the restart, that would prolong it.
+Task<std::optional<nbd::OpenedExport>> GatewayRouter::resume_at_former_server(
+    nbd::ExportChoice choice, std::string address, FormerServer& former) {
+  if (former.has_failed.is_ready()) co_return std::nullopt;
+  const AttemptTimeouts timeouts{.response = options_.attempt_timeout,
+                                 .total = get_timeouts(0, SIZE_MAX).total};
+  std::optional<Result<nbd::OpenResult>> result;
+  std::optional<bool> has_failed;
+  Condition is_done;
+  TaskGroup tasks;
+  tasks.spawn(store_result(open_on_server(std::move(address), std::move(choice), timeouts), result,
+                           is_done));
+  tasks.spawn(store_result(former.has_failed.wait_for_value(), has_failed, is_done));
+  while (!result && !has_failed) co_await is_done.wait();
+  auto* const opened = result && result->ok() ? std::get_if<nbd::OpenedExport>(&**result) : nullptr;
+  if (opened == nullptr) co_return std::nullopt;
+  co_return std::move(*opened);
 }
 
 // Only the owner can resume an attachment without etcd; every other node takes attempt_timeout to
@@ -364,7 +398,15 @@ Task<Result<T>> GatewayRouter::query_server(std::string address, Query query) {
 template <typename T, typename Query>
 Task<Result<T>> GatewayRouter::query_any_server(Query query) {
   Status error;
-  for (const std::string& address : list_random_candidates()) {
+  // A further server would cost both sides a TLS handshake, and a connection for a minute.
+  std::vector<std::string> addresses = list_random_candidates();
+  const auto connected = std::ranges::find_if(addresses, [this](const std::string& address) {
+    return get_server(address).get_last_input_time() >
+           runtime_.get_monotonic_time() - 2 * idle_ping_interval;
+  });
+  if (connected != addresses.end() && !is_server_list_suspect_)
+    std::rotate(addresses.begin(), connected, connected + 1);
+  for (const std::string& address : addresses) {
     Result<T> result = co_await query_server<T>(address, query);
     if (result.ok() || is_refusal(result.status())) co_return result;
     if (!absl::IsUnauthenticated(error)) error = result.status();

@@ -84,6 +84,12 @@ class GatewayRouter {
     MonotonicTime confirmation_time = MonotonicTime::min();  // A successor last named the owner.
   };
 
+  // A server on which disks of this gateway were before its restart.
+  struct FormerServer {
+    size_t search_count = 0;  // Of its disks that ask other servers too.
+    Future<bool> has_failed;  // Set once a search has found one of them elsewhere.
+  };
+
   AttemptTimeouts get_timeouts(size_t failed_attempt_count, size_t timed_out_count = 0) const;
   bool is_responsive(const std::string& address);
   bool can_take_disks(const std::string& address);
@@ -103,6 +109,10 @@ class GatewayRouter {
                                                AttemptTimeouts timeouts);
   Task<Result<nbd::OpenedExport>> open_on_any_server(nbd::ExportChoice choice, std::string address,
                                                      OpenReason reason);
+  // Returns nothing if the disk needs a search.
+  Task<std::optional<nbd::OpenedExport>> resume_at_former_server(nbd::ExportChoice choice,
+                                                                 std::string address,
+                                                                 FormerServer& former);
   Task<Result<nbd::OpenedExport>> poll_former_server(nbd::ExportChoice choice, std::string address);
   Task<Result<nbd::OpenedExport>> hedge_at_former_server(Task<Result<nbd::OpenedExport>> search,
                                                          nbd::ExportChoice choice,
@@ -132,7 +142,8 @@ class GatewayRouter {
   // Empty while no route needs to be watched closely.
   std::optional<MonotonicTime> next_scan_time_;
   Condition needs_watch_;
-  std::map<std::string, OwnerChecks> owner_checks_;  // By the address of the owner.
+  std::map<std::string, OwnerChecks> owner_checks_;     // By the address of the owner.
+  std::map<std::string, FormerServer> former_servers_;  // By address.
   std::set<Resumption> pending_resumptions_;
   bool is_server_list_suspect_ = false;
   RetryPacer retries_{runtime_};

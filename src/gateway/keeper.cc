@@ -21,15 +21,22 @@ namespace {
 constexpr std::chrono::milliseconds half_close_timeout = 10s;
 constexpr std::chrono::milliseconds session_poll_interval = 100ms;
 
-// Returns null unless the gateway has been given every connection.
+// Returns null for another user's process. A gateway that has not been given every connection may
+// have been killed after it sent its own, so the result then ends after those.
 SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>& connections) {
   SharedDescriptor gateway = adopt_descriptor(::accept4(listener, nullptr, nullptr, SOCK_CLOEXEC));
+  if (!has_same_user(*gateway)) return nullptr;
   const auto send_connection = [&](const KeptConnection& connection) {
     return send_kept_connection(*gateway, connection);
   };
-  const bool is_accepted = has_same_user(*gateway) &&
-                           std::ranges::all_of(connections, send_connection) && send_connection({});
-  return is_accepted ? std::move(gateway) : nullptr;
+  if (!std::ranges::all_of(connections, send_connection) || !send_connection({}))
+    ::shutdown(gateway->get_number(), SHUT_RDWR);
+  return gateway;
+}
+
+bool has_waiting_gateway(int listener) {
+  pollfd entry{.fd = listener, .events = POLLIN};
+  return ::poll(&entry, 1, 0) > 0;
 }
 
 // Waits for an event, and drops the connections that have ended. It drops none before
@@ -88,11 +95,12 @@ Status run_keeper(int listener) {
       gateway = accept_gateway(listener, connections);
     } else if (KeptConnection connection; receive_kept_connection(*gateway, connection)) {
       if (connection.socket != nullptr) connections.push_back(std::move(connection));
-    } else if (errno != EMFILE) {
+    } else if (errno != EMFILE && errno != ECONNRESET) {
+      // ECONNRESET says that the gateway has left a message unread, and precedes its last ones.
       gateway = nullptr;
       half_close_deadline = std::chrono::steady_clock::now() + half_close_timeout;
     }
-  } while (gateway != nullptr || !connections.empty());
+  } while (gateway != nullptr || !connections.empty() || has_waiting_gateway(listener));
   return {};
 }
 

@@ -482,6 +482,7 @@ Future<Status> OriginTable::save_record(uint64_t record_id) {
     return attachment.sessions().empty() && !attachment.has_lost_session();
   });
   const Future<Status> result = record.next_save ? *record.next_save : record.next_save.emplace();
+  has_record_changed_.notify_all();
   if (!std::exchange(record.is_saving, true)) tasks_.spawn(run_saves(record_id));
   return result;
 }
@@ -493,6 +494,7 @@ Task<> OriginTable::run_saves(uint64_t record_id) {
   co_await router_.get_runtime().wait_for_end_of_iteration();
   StoredRecord& record = records_.at(record_id);
   while (const auto result = std::exchange(record.next_save, std::nullopt)) {
+    const Semaphore::Permit slot = co_await save_slots_.acquire();
     const Status status = store_ ? co_await store_->save_record(record.value) : Status();
     if (!status.ok()) spdlog::error("cannot record the clients of an export: {}", status);
     result->set_value(status);
@@ -525,6 +527,7 @@ Task<> OriginTable::remove_exited_clients() {
       }
       save_record(candidate.record_id);
     }
+    if (has_exited.empty()) co_await has_record_changed_.wait();
     co_await sleep_for(router_.get_options().exit_poll_interval);
   }
 }

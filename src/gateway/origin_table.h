@@ -97,6 +97,9 @@ class OriginTable {
   std::set<SessionKey> joining_sessions_;
   std::set<std::pair<int32_t, std::string>> running_handshakes_;
   Condition has_handshake_ended_;
+  Condition has_record_changed_;
+  // Each concurrent save starts a thread, which lasts as long as the process.
+  Semaphore save_slots_{2};
   TaskGroup tasks_;
 };
 

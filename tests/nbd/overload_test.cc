@@ -70,5 +70,44 @@ TEST_F(OverloadTest, IdleGatewaySendsOnlyTwoPingsPerSecond) {
   EXPECT_LT(cluster_.get_network().get_send_count() - initial_count, 100 * 4 * 3 / 2);
 }
 
+// A gateway has restarted, and its disks were on node 0.
+class RestartedGatewayTest : public testing::Test {
+ protected:
+  static constexpr size_t disk_count = 50;
+
+  // Returns the number of disks that node 0 serves.
+  size_t resume_all_disks(Duration time_limit) {
+    const auto resume_disks = [&]() -> Task<Result<size_t>> {
+      gateway::GatewayRouter router(cluster_.get_driver(),
+                                    {.seed_addresses = {NbdCluster::get_address(1)}});
+      std::vector<Task<Result<OpenedExport>>> resumptions;
+      for (size_t index = 0; index < disk_count; ++index) {
+        const std::string name = fmt::format("disk-{}", index);
+        cluster_.get_exports().add_disk(name, block_size).owner = MemoryOwner{0, 0};
+        resumptions.push_back(router.resume_after_restart(
+            gateway::GatewayAttachment::make_choice(name), NbdCluster::get_address(0)));
+      }
+      size_t count = 0;
+      for (const Result<OpenedExport>& opened : co_await wait_for_all(std::move(resumptions)))
+        count += opened.value().address == NbdCluster::get_address(0);
+      co_return count;
+    };
+    return cluster_.run(run_with_timeout(time_limit, resume_disks())).value();
+  }
+
+  NbdCluster cluster_;
+};
+
+TEST_F(RestartedGatewayTest, FewDisksSearchWhileTheFormerServerIsSlow) {
+  cluster_.get_network().set_send_delay(cluster_.get_host(0), {700ms, 700ms});
+  EXPECT_GE(resume_all_disks(10s), disk_count - 2);
+  EXPECT_LT(cluster_.get_exports().attach_call_count, disk_count * 3 / 2);
+}
+
+TEST_F(RestartedGatewayTest, AllDisksFollowTheFirstAwayFromAPausedServer) {
+  cluster_.get_host(0).pause();
+  EXPECT_EQ(resume_all_disks(2500ms), 0);
+}
+
 }  // namespace
 }  // namespace varve::nbd
