@@ -12,6 +12,7 @@
 #include "nbd/peer_close.h"
 #include "nbd/relay.h"
 #include "nbd/server_handshake.h"
+#include "rpc/handshake_table.h"
 
 namespace varve::nbd {
 namespace {
@@ -22,7 +23,7 @@ constexpr Duration unused_connection_timeout = 1min;
 struct Client {
   ServerHandshake handshake;
   std::string peer_address;
-  std::shared_ptr<void> connection_token;
+  std::shared_ptr<void> connection_token = nullptr;  // Its first thread takes it.
 };
 
 // What serves a client's choice of export.
@@ -110,13 +111,23 @@ class NbdServer::Worker {
   void adopt_client(std::unique_ptr<Client> client) {
     client->handshake.get_connection().get_socket().move_to(thread_.runtime);
     thread_.runtime.post([this, client = std::move(client)]() mutable {
-      tasks_.spawn(run_client(std::move(client)));
+      if (client->connection_token == nullptr) client->connection_token = take_connection_token();
+      if (client->connection_token != nullptr) tasks_.spawn(run_client(std::move(client)));
     });
   }
 
  private:
+  // Returns null if there are max_connections, and none of this thread's awaits a credential.
+  std::shared_ptr<void> take_connection_token() {
+    if (std::cmp_greater(server_.connection_token_.use_count(), options_.max_connections)) {
+      get_rejection_counter("max_connections").Increment();
+      if (!handshakes_.evict_handshake()) return nullptr;
+    }
+    return server_.connection_token_;
+  }
+
   Task<> run_client(std::unique_ptr<Client> client) {
-    const Result<exports::LocalOwner> result = co_await serve_client(client->handshake);
+    const Result<exports::LocalOwner> result = co_await serve_client(*client);
     if (result.ok()) {
       server_.workers_.at(result->thread_index)->adopt_client(std::move(client));
     } else if (!absl::IsUnavailable(result.status()) && !absl::IsCancelled(result.status()) &&
@@ -128,7 +139,12 @@ class NbdServer::Worker {
   }
 
   // Returns the thread to which the client must move, or why its connection must close.
-  Task<Result<exports::LocalOwner>> serve_client(ServerHandshake& handshake) {
+  Task<Result<exports::LocalOwner>> serve_client(Client& client) {
+    ServerHandshake& handshake = client.handshake;
+    if (server_.tls_ != nullptr && handshake.get_peer().name.empty()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await handshakes_.run_handshake(
+          client.peer_address, handshake.receive_choice(thread_, buffer_pool_)));
+    }
     while (true) {
       VARVE_CO_RETURN_IF_ERROR(co_await handshake.receive_choice(thread_, buffer_pool_));
       if (const auto& option = handshake.get_multiplex_option())
@@ -173,7 +189,7 @@ class NbdServer::Worker {
   }
 
   void accept_channel(std::shared_ptr<ChannelOrigin> origin, std::unique_ptr<Channel> channel) {
-    std::shared_ptr<void> token = server_.try_take_connection_token();
+    std::shared_ptr<void> token = take_connection_token();
     if (token == nullptr) return;
     std::string peer_address = channel->get_peer_address();
     tasks_.spawn(run_client(
@@ -305,6 +321,7 @@ class NbdServer::Worker {
   SharedBufferPool buffer_pool_;
   Semaphore window_budget_;
   RemoteServers owners_;
+  rpc::HandshakeTable handshakes_;
   TaskGroup tasks_;
 };
 
@@ -325,23 +342,16 @@ Result<std::string> NbdServer::listen(const std::string& address) {
   return bound_address;
 }
 
-std::shared_ptr<void> NbdServer::try_take_connection_token() const {
-  if (std::cmp_less_equal(connection_token_.use_count(), options_.max_connections))
-    return connection_token_;
-  get_rejection_counter("max_connections").Increment();
-  return nullptr;
-}
-
 Task<> NbdServer::accept_connections(std::unique_ptr<Listener> listener) {
   while (true) {
     Result<std::unique_ptr<Socket>> socket = co_await listener->accept();
     if (!socket.ok()) {
       spdlog::warn("cannot accept an NBD connection error=\"{}\"", socket.status());
       co_await sleep_for(retry_delay);
-    } else if (std::shared_ptr<void> token = try_take_connection_token()) {
+    } else {
       std::string peer_address = (*socket)->get_peer_address();
       auto client = std::make_unique<Client>(ServerHandshake(*std::move(socket), tls_, options_),
-                                             std::move(peer_address), std::move(token));
+                                             std::move(peer_address));
       workers_[accepted_count_++ % workers_.size()]->adopt_client(std::move(client));
     }
   }

@@ -27,8 +27,6 @@ class NbdServer {
  private:
   class Worker;
 
-  // Returns null if there are max_connections. Thread: any.
-  std::shared_ptr<void> try_take_connection_token() const;
   Task<> accept_connections(std::unique_ptr<Listener> listener);
 
   Runtime& runtime_;

@@ -146,19 +146,22 @@ Task<> RpcServer::accept_connections() {
     if (!socket.ok()) {
       spdlog::warn("RPC accept failed address={} error=\"{}\"", get_address(), socket.status());
       co_await sleep_for(accept_retry_delay);
-    } else if (connection_tasks_.size() >= options_.max_connection_count) {
-      count_rejected_connection("connection_limit");
-    } else {
-      connection_tasks_.spawn(serve_connection(*std::move(socket)));
+      continue;
     }
+    if (connection_tasks_.size() >= options_.max_connection_count) {
+      count_rejected_connection("connection_limit");
+      if (tls_ == nullptr || !handshakes_.evict_handshake()) continue;
+    }
+    connection_tasks_.spawn(serve_connection(*std::move(socket)));
   }
 }
 
 Task<> RpcServer::serve_connection(std::unique_ptr<Socket> socket) {
   Connection connection(*this);
   connection.peer_address = socket->get_peer_address();
-  Status status = co_await run_with_timeout(options_.handshake_timeout,
-                                            perform_handshake(connection, std::move(socket)));
+  Status status = co_await handshakes_.run_handshake(
+      connection.peer_address, run_with_timeout(options_.handshake_timeout,
+                                                perform_handshake(connection, std::move(socket))));
   if (status.ok()) {
     Task<Status> requests = receive_requests(connection);
     if (connection.peer.role == PeerRole::client)

@@ -8,6 +8,7 @@
 
 #include "base/message.h"
 #include "rpc/frame.h"
+#include "rpc/handshake_table.h"
 #include "rpc/method.h"
 #include "rpc/tls.h"
 #include "runtime/runtime.h"
@@ -128,6 +129,7 @@ class RpcServer {
   MonotonicTime sample_time_;
   Duration sampled_busy_time_{};
   TaskGroup local_handlers_;
+  HandshakeTable handshakes_;
   TaskGroup connection_tasks_;
   TaskGroup accept_task_;
 };

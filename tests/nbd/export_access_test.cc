@@ -39,6 +39,19 @@ class ExportAccessTest : public testing::TestWithParam<size_t> {
 
 INSTANTIATE_TEST_SUITE_P(OwnerAndRelay, ExportAccessTest, testing::Values(0, 1));
 
+TEST_P(ExportAccessTest, ConnectionsWithoutACredentialLockOutNoClient) {
+  NbdCluster cluster(1, {.max_connections = 16}, node_.get());
+  std::vector<std::unique_ptr<Socket>> sockets;
+  for (int index = 0; index < 100; ++index)
+    sockets.push_back(cluster.run(cluster.get_driver().connect(address_)).value());
+  const std::unique_ptr<NbdClient> client = cluster.connect(address_, "disk", client_.get());
+  cluster.add_gateway(
+      "gateway",
+      {.seed_addresses = {address_}, .preferred_address = address_, .tls = client_.get()});
+  EXPECT_OK(cluster.try_connect(NbdCluster::gateway_address, "disk"));
+  EXPECT_LT(cluster.get_elapsed_time(), NbdServerOptions().handshake_timeout / 2);
+}
+
 TEST_P(ExportAccessTest, RequiresTls) {
   constexpr StatusCode code = StatusCode::kUnauthenticated;
   EXPECT_THAT(cluster_.try_connect(address_, "disk"), HasError(code, "requires TLS"));

@@ -71,6 +71,39 @@ TEST_F(TlsLimitTest, ClientRoleCannotSendALargeBodyOrQueueManyResponses) {
   }
 }
 
+TEST_F(TlsLimitTest, ConnectionsWithoutACredentialLockOutNoPeer) {
+  RpcServer server(*runtime_, node_tls_.get(),
+                   {.max_connection_count = 4, .handshake_timeout = 1h});
+  ASSERT_OK(server.listen("127.0.0.1:0"));
+  std::vector<std::unique_ptr<Socket>> sockets;
+  for (int index = 0; index < 20; ++index)
+    sockets.push_back(run(runtime_->connect(server.get_address())).value());
+  RpcClient client(*runtime_, node_tls_.get());
+  EXPECT_OK(run(client.call(server.get_address(), ping_method, {}, 1min)));
+}
+
+TEST(HandshakeTableTest, EvictsTheOldestHandshakeOfTheHostWithMost) {
+  simulator::Simulator simulator;
+  const auto run_evictions = []() -> Task<std::vector<std::string>> {
+    HandshakeTable table;
+    std::vector<std::string> evicted_addresses;
+    const Future<Status> never;
+    const auto run_handshake = [&](std::string peer_address) -> Task<> {
+      EXPECT_FALSE((co_await table.run_handshake(peer_address, never.wait_for_value())).ok());
+      evicted_addresses.push_back(peer_address);
+    };
+    TaskGroup tasks;
+    for (const char* peer_address : {"a:1", "b:1", "b:2", "b:3"})
+      tasks.spawn(run_handshake(peer_address));
+    do {
+      co_await sleep_for(1ms);
+    } while (table.evict_handshake());
+    co_return evicted_addresses;
+  };
+  EXPECT_THAT(simulator.run(run_evictions()),
+              testing::ElementsAre("b:1", "b:2", testing::_, testing::_));
+}
+
 // OpenSSL's client cannot send repeated renegotiation requests, so the test encrypts the records.
 TEST_F(TlsLimitTest, RenegotiationRequestsEndTheSession) {
   const OpenSslPointer<SSL_CTX, SSL_CTX_free> context(SSL_CTX_new(TLS_client_method()));
