@@ -5,6 +5,7 @@
 
 #include "gateway/compat/attachment_files.h"
 #include "nbd/peer_close.h"
+#include "runtime/combinators.h"
 #include "runtime/unix_peer.h"
 
 namespace varve::gateway {
@@ -17,6 +18,13 @@ bool is_connection_lost(const ClientLink& link, const Status& status) {
   return socket.get_peer_address().starts_with(unix_peer_prefix)
              ? link.is_client_end_open()
              : !nbd::is_closed_by_peer(socket, status);
+}
+
+Task<Status> send_all_output(ClientLink& link) {
+  link.try_send_output();
+  while (!link.get_buffer().get_unsent_output().empty())
+    VARVE_CO_RETURN_IF_ERROR(co_await link.send_output());
+  co_return Status();
 }
 
 // It is not the client that lacks TLS.
@@ -79,22 +87,27 @@ void Gateway::join_floor(const Socket& socket, GatewayAttachment& attachment) {
 }
 
 Task<Status> Gateway::start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
-                                    exports::Session& session) {
+                                    exports::Session& session, Buffer acceptance) {
   auto& attachment = static_cast<GatewayAttachment&>(session);
   Socket& socket = connection.get_socket();
-  join_floor(socket, attachment);
   VARVE_CO_ASSIGN_OR_RETURN(
       auto buffer,
       ReplayBuffer::create(session.get_info(), choice, connection.get_reader().get_buffered_bytes(),
                            keeper_ ? ReplayBuffer::Lifetime::until_closed
                                    : ReplayBuffer::Lifetime::until_process_ends));
-  if (!keeper_) {
-    SocketLink link(socket, std::move(buffer));
-    co_return co_await run_session(link, attachment);
+  // If this process is killed once the keeper has the connection, the next one sends the remainder.
+  buffer->append_output(acceptance);
+  std::unique_ptr<ClientLink> link;
+  if (keeper_) {
+    link = keeper_->keep_connection(socket, std::move(buffer));
+    co_await keeper_->wait_until_connections_are_kept();
+  } else {
+    link = std::make_unique<SocketLink>(socket, std::move(buffer));
   }
-  const std::unique_ptr<KeptLink> link = keeper_->keep_connection(socket, std::move(buffer));
-  // The keeper gets the connection before its client gets a reply.
-  co_await router_.get_runtime().wait_for_next_iteration();
+  VARVE_CO_RETURN_IF_ERROR(co_await run_with_timeout(
+      router_.get_options().front_end.handshake_timeout, send_all_output(*link)));
+  if (exports::TrackedSession* tracker = session.get_tracker()) tracker->record_reply();
+  join_floor(socket, attachment);
   co_return co_await run_session(*link, attachment);
 }
 

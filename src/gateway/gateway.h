@@ -39,8 +39,9 @@ class Gateway : private exports::ExportProvider {
     bool is_reconnecting = false;
   };
 
+  // acceptance is the last reply of the handshake, which has yet to be sent.
   Task<Status> start_session(nbd::NbdConnection& connection, nbd::ExportChoice choice,
-                             exports::Session& session);
+                             exports::Session& session, Buffer acceptance);
   void join_floor(const Socket& socket, GatewayAttachment& attachment);
   Task<> resume_session(std::unique_ptr<Socket> socket, std::unique_ptr<KeptLink> link);
   // Returns an error with which every request of the connection must fail.

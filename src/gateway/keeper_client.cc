@@ -88,6 +88,12 @@ std::unique_ptr<KeptLink> KeeperClient::keep_connection(Socket& socket,
   return link;
 }
 
+Task<> KeeperClient::wait_until_connections_are_kept() {
+  const MonotonicTime deadline = runtime_.get_monotonic_time() + 2 * retry_delay;
+  while (!unsent_links_.empty() && co_await has_sent_link_.wait_until(deadline)) {
+  }
+}
+
 Result<SharedDescriptor> KeeperClient::connect_to_keeper() {
   if (auto keeper = connect_to_name(name_); !absl::IsNotFound(keeper.status())) return keeper;
   const SharedDescriptor listener = listen_on_name(name_);
@@ -169,6 +175,7 @@ Task<> KeeperClient::send_connections(SharedDescriptor keeper) {
     if (send_kept_connection(*keeper,
                              {link.get_descriptor(), link.get_buffer().get_memory_file()})) {
       kept_links_.splice(kept_links_.end(), unsent_links_, unsent_links_.begin());
+      has_sent_link_.notify_all();
     } else {
       co_await sleep_for(10ms);
     }

@@ -17,8 +17,10 @@ class KeeperClient {
   KeeperClient(UringRuntime& runtime, std::string name, ConnectionHandler resume_connection,
                std::function<void()> end_resumption);
 
-  // socket has just entered the transmission phase. It is kept until the link is destroyed.
+  // socket is about to enter the transmission phase. It is kept until the link is destroyed.
   std::unique_ptr<KeptLink> keep_connection(Socket& socket, std::unique_ptr<ReplayBuffer> buffer);
+  // Gives up after a moment, since a gateway serves without a keeper too.
+  Task<> wait_until_connections_are_kept();
 
  private:
   Result<SharedDescriptor> connect_to_keeper();
@@ -39,6 +41,7 @@ class KeeperClient {
   IntrusiveList<KeptLink> kept_links_;
   IntrusiveList<KeptLink> unsent_links_;
   Condition has_unsent_link_;
+  Condition has_sent_link_;
   TaskGroup tasks_;
 };
 

@@ -463,6 +463,15 @@ void ReplayBuffer::mark_completed_requests() {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
+void ReplayBuffer::append_output(ByteSpan bytes) {
+  copy_bytes(bytes, output_ + output_end_);
+  output_end_ += bytes.size();
+  unsent_size_ += bytes.size();
+  used_sizes_[1] = std::max(used_sizes_[1], output_end_);
+  prepare_state();
+  commit_state();
+}
+
 void ReplayBuffer::append_byte_ahead(std::byte byte) {
   output_[output_end_++] = byte;
   ++unsent_size_;

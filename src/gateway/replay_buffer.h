@@ -86,6 +86,8 @@ class ReplayBuffer {
   void finish_reply(uint64_t number);
   void cancel_reply() { open_reply_end_ = 0; }
   bool has_open_reply() const { return open_reply_end_ != 0; }
+  // For output that replies to no request. Precondition: no request has been taken.
+  void append_output(ByteSpan bytes);
   // byte is the next one of the next reply, which may be open.
   void append_byte_ahead(std::byte byte);
   // How many bytes of the next reply are already output.

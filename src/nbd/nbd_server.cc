@@ -206,9 +206,10 @@ class NbdServer::Worker {
       co_return co_await run_while_granted(grant.get(), "relayed", relay.run());
     }
     if (const auto* forwarded = std::get_if<exports::ForwardedSession>(&route)) {
-      VARVE_CO_RETURN_IF_ERROR(co_await accept_session(handshake, *forwarded->session));
+      exports::Session& session = *forwarded->session;
       co_return co_await thread_.run_session(handshake.get_connection(), handshake.get_choice(),
-                                             *forwarded->session);
+                                             session,
+                                             handshake.take_acceptance(session.get_info()));
     }
     exports::Attachment& attachment = *std::get<std::unique_ptr<exports::Attachment>>(route);
     VARVE_CO_RETURN_IF_ERROR(co_await accept_session(handshake, attachment));

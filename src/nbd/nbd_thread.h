@@ -23,7 +23,8 @@ struct NbdThread {
 
   // The hooks of a gateway. The first serves a ForwardedSession. The second serves `disk reconnect`
   // and `vhost`, whose options have only an export name. The third serves `disk unblock`.
-  std::function<Task<Status>(NbdConnection&, ExportChoice, exports::Session&)> run_session;
+  std::function<Task<Status>(NbdConnection&, ExportChoice, exports::Session&, Buffer acceptance)>
+      run_session;
   std::function<Task<Status>(NbdOption, std::string export_name)> handle_export_option;
   std::function<Task<Result<std::vector<std::string>>>(std::string disk_name, std::string origin)>
       unblock_origins;

@@ -80,9 +80,9 @@ Task<Status> ServerHandshake::send_output() {
 
 // remaining_client_time_ also runs while this process is starved. A client that has received this
 // reply would take a close for the failure of its disk, so a completed send always counts.
-Task<Status> ServerHandshake::send_acceptance() {
+Task<Status> ServerHandshake::accept_choice(const exports::ExportInfo& info) {
   return run_with_timeout(options_.handshake_timeout,
-                          connection_.get_socket().send({std::exchange(output_, {}).to_buffer()}));
+                          connection_.get_socket().send({take_acceptance(info)}));
 }
 
 Task<Status> ServerHandshake::exchange_greeting() {
@@ -393,11 +393,11 @@ void ServerHandshake::record_choice(std::string export_name) {
   has_choice_ = true;
 }
 
-Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
+Buffer ServerHandshake::take_acceptance(const exports::ExportInfo& info) {
   if (option_ == NbdOption::export_name) {
     output_.write(NbdExportSize{info.size_bytes, get_transmission_flags(info, choice_)});
     if (!omits_zeroes_) output_.write(std::array<uint8_t, 124>{});
-    return send_acceptance();
+    return std::exchange(output_, {}).to_buffer();
   }
   queue_export_info(info);
   if (choice_.extension) {
@@ -418,7 +418,7 @@ Task<Status> ServerHandshake::accept_choice(exports::ExportInfo info) {
     }
   }
   queue_reply(NbdOptionReply::ack);
-  return send_acceptance();
+  return std::exchange(output_, {}).to_buffer();
 }
 
 Task<Status> ServerHandshake::refuse_choice(Status reason) {

@@ -34,10 +34,12 @@ class ServerHandshake {
   Task<Status> receive_choice(const NbdThread& thread, SharedBufferPool& buffer_pool);
 
   // Each of these replies to the request. Transmission follows accept_choice.
-  Task<Status> accept_choice(exports::ExportInfo info);
+  Task<Status> accept_choice(const exports::ExportInfo& info);
   Task<Status> refuse_choice(Status reason);
   Task<Status> redirect_choice(Redirect redirect);
   Task<Status> accept_multiplexing();
+  // Returns the bytes that accept_choice would send, for a caller that sends them itself.
+  Buffer take_acceptance(const exports::ExportInfo& info);
 
   const ExportChoice& get_choice() const { return choice_; }
   // Set if the pending request is for multiplexing.
@@ -54,7 +56,6 @@ class ServerHandshake {
  private:
   Task<Status> wait_for_client(Task<Status> transfer);
   Task<Status> send_output();
-  Task<Status> send_acceptance();
   Task<Status> exchange_greeting();
   bool awaits_tls() const { return tls_ != nullptr && !is_secured_; }
   // Returns the data of the next option, or nullopt if that option has been refused.

@@ -126,6 +126,35 @@ def test_keeper_is_replaced_when_killed_and_ends_with_the_last_connection(cluste
     wait_until(lambda: count_descriptors(keeper_pid) == 0, "the keeper ended")
 
 
+def test_connection_outlasts_a_kill_just_after_its_handshake(cluster):
+    cluster.create_disk("disk", MEBIBYTE)
+    address = cluster.start_gateway()
+    for index in range(10):
+        with NbdClient(address, "disk") as client:
+            restart_gateway(cluster, address)
+            client.write(0, bytes([index]))
+            assert client.read(0, 1) == bytes([index])
+
+
+def test_keeper_takes_the_connections_of_a_gateway_that_died_before_it_was_accepted(cluster):
+    for name in ("old", "new"):
+        cluster.create_disk(name, MEBIBYTE)
+    address = cluster.start_gateway()
+    with NbdClient(address, "old") as old_client:
+        keeper_pid = list_keeper_pids(cluster)[0]
+        os.kill(keeper_pid, signal.SIGSTOP)
+        try:
+            restart_gateway(cluster, address)
+            new_client = NbdClient(address, "new")
+            new_client.write(0, b"data")
+            restart_gateway(cluster, address)
+        finally:
+            os.kill(keeper_pid, signal.SIGCONT)
+        with new_client:
+            assert new_client.read(0, 4) == b"data"
+        assert old_client.read(0, 4) == bytes(4)
+
+
 def test_gateway_that_ran_out_of_descriptors_resumes_each_connection_once(cluster):
     for name in ("old", "new"):
         cluster.create_disk(name, MEBIBYTE)
