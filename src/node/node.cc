@@ -503,9 +503,14 @@ Task<Result<admin::HelloResponse>> Node::handle_hello(bool probes_etcd) {
   }
   admin::HelloResponse response;
   if (probes_etcd) {
-    const MonotonicTime now = control_loop_.get_runtime().get_monotonic_time();
-    response.set_lacks_etcd(now - session_.get_last_response_time() >
-                            meta::EtcdSession::poll_interval + control::etcd_probe_timeout);
+    const auto get_silence = [this] {
+      return control_loop_.get_runtime().get_monotonic_time() - session_.get_last_response_time();
+    };
+    // After poll_interval, a poll is pending.
+    constexpr Duration interval = meta::EtcdSession::poll_interval;
+    while (get_silence() > interval && get_silence() <= interval + control::etcd_probe_timeout)
+      co_await sleep_for(5ms);
+    response.set_lacks_etcd(get_silence() > interval);
   }
   response.set_etcd_refusal(std::string(session_.get_refusal().message()));
   const meta::NodeRecord* record = control_loop_.get_membership().find_node(get_id());

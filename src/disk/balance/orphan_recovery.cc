@@ -14,6 +14,8 @@ constexpr size_t max_concurrent_request_count = 128;
 constexpr Duration etcd_recovery_timeout = 7s;
 // A longer interval between two listings may have been such an outage.
 constexpr Duration max_listing_interval = 3s;
+// Reading a large catalog in every pass would take etcd's time from the takeovers.
+constexpr int64_t max_read_records_per_second = 10000;
 
 }  // namespace
 
@@ -33,9 +35,10 @@ Task<Status> OrphanRecovery::run_pass() {
     etcd_outage_start_times_.clear();
   VARVE_CO_ASSIGN_OR_RETURN(const StreamRecords streams, parse_stream_records(listing));
   const std::set<StreamId> orphans = co_await find_orphaned_streams(streams);
-  if (orphans.empty()) co_return Status();
+  if (orphans.empty() || now < next_catalog_read_time_) co_return Status();
 
   VARVE_CO_ASSIGN_OR_RETURN(const CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  next_catalog_read_time_ = now + 1s * (std::ssize(catalog.disks) / max_read_records_per_second);
   std::vector<Task<Status>> recoveries;
   recoveries.reserve(orphans.size());
   for (const StreamId stream_id : orphans) recoveries.push_back(recover_stream(stream_id, catalog));

@@ -30,6 +30,7 @@ class OrphanRecovery {
   // Since when each writer has lacked etcd, while this node has reached it.
   std::map<StreamId, MonotonicTime> etcd_outage_start_times_;
   MonotonicTime listing_time_;  // Of the last pass that reached etcd.
+  MonotonicTime next_catalog_read_time_ = MonotonicTime::min();
   size_t next_node_index_ = 0;
 };
 

@@ -25,6 +25,10 @@ bool can_drop_fenced_streams(const StreamState& stream, const OwnedDisk& disk) {
          are_detachments_durable(stream, disk);
 }
 
+// If many gateways are away for long, most of their disks then still have an owner when they
+// return.
+constexpr size_t max_releases_per_period = 32;
+
 bool is_idle(const StreamState& stream, const OwnedDisk& disk) {
   return disk.attachments.empty() && disk.unfolded.empty() &&
          disk.attachments.get_idle_duration(stream.context.runtime.get_monotonic_time()) >=
@@ -275,6 +279,7 @@ Task<> OwnedStream::maintain_records() {
       log_stall(state_);
     }
     std::vector<std::shared_ptr<OwnedDisk>> unrelease_or_update_disks;
+    size_t release_count = 0;
     for (const auto& [disk_id, disk] : state_.disks) {
       if (disk->is_closed()) continue;
       if (is_periodic) log_missing_detachments(state_, *disk);
@@ -285,7 +290,8 @@ Task<> OwnedStream::maintain_records() {
           ((has_new_detachments && !is_eager) || does_release_await_fold(state_, *disk)))
         fold_pipeline_.request_fold(Priority::fold);
       if (is_periodic ? has_new_detachments || can_drop_fenced_streams(state_, *disk) ||
-                            has_folded_stored_entries(*disk) || is_release_due(*disk)
+                            has_folded_stored_entries(*disk) ||
+                            (is_release_due(*disk) && ++release_count <= max_releases_per_period)
                       : has_new_detachments && is_eager) {
         unrelease_or_update_disks.push_back(disk);
       }
