@@ -56,6 +56,7 @@ Generated by `scripts/index-journal`.
 | [A handshake that times out hides its cause](bugs/handshake-timeout-hides-its-cause.md) | 2027-01-10 | fixed |
 | [A gateway's restart during a detachment left the disk needing `--force`](bugs/interrupted-detachment-needs-force.md) | 2027-01-09 | fixed |
 | [A gateway could not join an attachment whose first session it had not seen](bugs/join-needs-first-secret.md) | 2027-01-10 | fixed |
+| [A gateway that was killed just after a handshake lost that connection](bugs/kill-after-handshake-loses-connection.md) | 2027-01-10 | fixed |
 | [A gateway kill during the first write let a second writer overwrite a restore](bugs/kill-during-exchange-drops-fence.md) | 2027-01-09 | fixed |
 | [A gateway kill during an exchange could fail both connections](bugs/kill-during-exchange-fails-both.md) | 2027-01-09 | fixed |
 | [A second node that returns after its process has written escapes the fence](bugs/late-node-escapes-fence.md) | 2027-01-09 | fixed |

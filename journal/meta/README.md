@@ -13,6 +13,7 @@ Generated by `scripts/index-journal`.
 | [The cluster version](decisions/cluster-version.md) | 2027-01-08 | current |
 | [The etcd client](decisions/etcd-client.md) | 2027-01-08 | current |
 | [The metadata journal, and recovery from the loss of etcd](decisions/metadata-journal.md) | 2027-01-10 | current |
+| [Fewer periodic requests](decisions/periodic-requests.md) | 2027-01-10 | current |
 | [The rollback check of etcd](decisions/rollback-check.md) | 2027-01-10 | current |
 | [One transaction runner and one session](decisions/transaction-runner.md) | 2027-01-10 | current |
 

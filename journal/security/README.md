@@ -23,6 +23,7 @@ Generated by `scripts/index-journal`.
 | [A client's bytes made every later gateway abort](bugs/forged-replay-mark.md) | 2027-01-09 | fixed |
 | [A gateway on its host's name listened on every interface, and its upgrade hung its clients](bugs/gateway-listens-on-wildcard.md) | 2027-01-09 | fixed |
 | [`client grant` accepted any client, had no bulk form, and listed dead grants](bugs/grant-commands.md) | 2027-01-10 | fixed |
+| [Peers without a credential could occupy all connections](bugs/handshakes-occupy-all-connections.md) | 2027-01-10 | fixed |
 | [A gateway could not list the exports of a credential with several hundred grants](bugs/listing-many-grants.md) | 2027-01-09 | fixed |
 | [A client can bind a name in the gateway's network namespace](bugs/proxy-socket-can-be-bound.md) | 2027-01-09 | fixed |
 | [A revoked client's relayed requests went on being applied](bugs/relayed-requests-outlast-revocation.md) | 2027-01-09 | fixed |
