@@ -12,7 +12,7 @@ uint32_t compute_prefix_checksum(ByteSpan prefix) {
                                 prefix.subspan(sizeof(BatchHeader::checksum)));
 }
 
-bool has_valid_payloads(ByteSpan batch, size_t prefix_size) {
+bool has_valid_payloads(ByteSpan batch, size_t prefix_size, PayloadCheck payload_check) {
   ByteReader payloads(batch.subspan(prefix_size));
   const ChecksumKey key = get_checksum_key(batch);
   const auto header = ByteReader(batch).read<BatchHeader>();
@@ -23,7 +23,8 @@ bool has_valid_payloads(ByteSpan batch, size_t prefix_size) {
         payloads.read_bytes(header.is_fragment() ? get_stored_piece_size(size) : size);
     is_valid = is_valid && record.operation >= Operation::write &&
                record.operation <= Operation::write_zeroes &&
-               is_stored_payload_valid(header, key, bytes, record.payload_checksum);
+               (payload_check == PayloadCheck::sizes ||
+                is_stored_payload_valid(header, key, bytes, record.payload_checksum));
   });
   return is_valid && payloads.is_valid() && payloads.get_remaining_size() == 0;
 }
@@ -130,7 +131,7 @@ Buffer encode_batch_prefix(BatchHeader header, std::span<const EntryRecord> reco
   return prefix;
 }
 
-Result<BatchHeader> verify_batch(ByteSpan bytes) {
+Result<BatchHeader> verify_batch(ByteSpan bytes, PayloadCheck payload_check) {
   const auto header = ByteReader(bytes).read<BatchHeader>();
   if (header.entry_count > max_batch_entry_count || header.payload_size > max_payload_size ||
       header.get_batch_size() > bytes.size()) {
@@ -142,7 +143,8 @@ Result<BatchHeader> verify_batch(ByteSpan bytes) {
     return make_error(StatusCode::kDataLoss, "batch has unsupported version={}", header.version);
   }
   if (header.checksum != compute_prefix_checksum(bytes.first(header.get_prefix_size())) ||
-      !has_valid_payloads(bytes.first(header.get_batch_size()), header.get_prefix_size())) {
+      !has_valid_payloads(bytes.first(header.get_batch_size()), header.get_prefix_size(),
+                          payload_check)) {
     return make_error(StatusCode::kDataLoss, "batch_number={} of stream_id={} fails its checksum",
                       header.batch_number, header.stream_id);
   }

@@ -100,8 +100,11 @@ void write_batch_header(BatchHeader header, const Buffer& bytes);
 Buffer encode_batch_prefix(BatchHeader header, std::span<const EntryRecord> records,
                            ChecksumKey key);
 
-// Verifies the batch or fragment at the start of bytes, payloads included. Errors are kDataLoss.
-Result<BatchHeader> verify_batch(ByteSpan bytes);
+enum class PayloadCheck { sizes, checksums };
+
+// Verifies the batch or fragment at the start of bytes. Errors are kDataLoss.
+Result<BatchHeader> verify_batch(ByteSpan bytes,
+                                 PayloadCheck payload_check = PayloadCheck::checksums);
 
 // From the start of the prefix.
 struct PayloadOffsets {

@@ -85,13 +85,15 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
     const MonotonicTime poll_deadline = serial_writer_.record_arrival(1, now);
     if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
   }
-  has_work_.notify_all();
   const ByteSpan compressed_payload = compressor_.try_compress(header, payload, now);
   if (!compressed_payload.empty()) payload = compressed_payload;
   compressor_.record_duration(now, context_.runtime.get_monotonic_time());
   // With CRC32C, the stale payload under a torn frame can pass for the new one.
   const bool is_keyed = is_rule_enforced("log.keyed_checksums");
-  return builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
+  AppendedEntry entry =
+      builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
+  if (tick_task_.empty() || can_admit_batch()) has_work_.notify_all();
+  return entry;
 }
 
 PendingConfirmation BatchReplicator::request_confirmation() {
@@ -101,7 +103,8 @@ PendingConfirmation BatchReplicator::request_confirmation() {
 }
 
 void BatchReplicator::switch_segment(const SegmentRecord& segment) {
-  requests_.cancel_all();
+  appends_.abandon_calls();
+  heartbeats_.cancel_all();
   members_ = SegmentMembers(segment, options_);
   update_demotions();
   update_dominant_domain();
@@ -197,13 +200,20 @@ Task<> BatchReplicator::run_ticks() {
 
 Task<> BatchReplicator::run_sender() {
   while (true) {
-    if (!can_admit_batch()) co_await has_work_.wait_until(get_next_hedge_time());
+    // A failure within send_missing_copies has notified nobody.
+    if (has_unhandled_failure_) {
+      co_await context_.runtime.wait_for_next_iteration();
+    } else if (!can_admit_batch()) {
+      co_await has_work_.wait_until(std::min(get_next_hedge_time(), appends_.get_next_deadline()));
+    }
     co_await context_.runtime.wait_for_end_of_iteration();
     if (is_fenced_) co_return;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (ticks_.is_periodic() && tick_task_.empty()) tick_task_.spawn(run_ticks());
     admit_batches(now);
+    appends_.expire_calls(now);
     mark_timed_out_members(now);
+    has_unhandled_failure_ = false;
     send_missing_copies(now);
   }
 }
@@ -292,7 +302,7 @@ void BatchReplicator::send_copies(size_t batch_index, const SegmentMembers::Inde
   for (const size_t member_index : candidates) {
     if (expected_count >= required_count) break;
     if (batch.copies[member_index].state != CopyState::absent) continue;
-    requests_.spawn(send_copy(member_index, get_next(durable_through_, batch_index + 1), now));
+    send_copy(member_index, batch_index, now);
     ++expected_count;
   }
 }
@@ -321,30 +331,47 @@ MonotonicTime BatchReplicator::get_next_hedge_time() {
   return next_time;
 }
 
-Task<> BatchReplicator::send_copy(size_t member_index, BatchNumber batch_number,
-                                  MonotonicTime now) {
-  const auto get_batch = [&]() -> InFlightBatch& {
-    return window_[get_value(batch_number) - get_value(durable_through_) - 1];
-  };
-  get_batch().copies[member_index] = {CopyState::pending, now};
-  ++members_[member_index].pending_append_count;
-  const bool is_fragment = get_batch().is_coded;
-  const RequestStamp stamp = make_stamp(now);
-  const Result<Buffer> response = co_await send_batch(member_index, get_batch());
-  // The sender must be waiting again in order to see a failure that was immediate.
-  if (!response.ok()) co_await context_.runtime.wait_for_next_iteration();
+void BatchReplicator::send_copy(size_t member_index, size_t batch_index, MonotonicTime now) {
+  InFlightBatch& batch = window_[batch_index];
+  MemberState& member = members_[member_index];
+  batch.copies[member_index] = {CopyState::pending, now};
+  ++member.pending_append_count;
+  const SentAppend append{member_index, get_next(durable_through_, batch_index + 1), batch.is_coded,
+                          make_stamp(now)};
+  if (member.peer == nullptr) {
+    const Result<std::string> address =
+        find_log_address(context_, members_.get_node_id(member_index));
+    if (!address.ok()) return handle_append_response(append, address.status());
+    member.peer = &context_.rpc.get_peer(*address);
+  }
+  absl::InlinedVector<Buffer, 4> body;
+  body.push_back(encode_append_header(member_index));
+  if (batch.is_coded) {
+    body.push_back(encode_fragment(batch.bytes, member_index));
+  } else {
+    body.insert(body.end(), batch.bytes.begin(), batch.bytes.end());
+  }
+  appends_.start_call(*member.peer, batch.is_periodic ? periodic_append_method : append_method,
+                      body, append);
+}
+
+void BatchReplicator::handle_append_response(const SentAppend& append,
+                                             const Result<Buffer>& response) {
+  const size_t member_index = append.member_index;
   --members_[member_index].pending_append_count;
-  const bool is_accepted = handle_response(member_index, response, stamp);
+  const bool is_accepted = handle_response(member_index, response, append.stamp);
   if (is_accepted) {
     clear_suspicion(member_index);
     context_.health.record_response(members_.get_node_id(member_index), health::RequestKind::append,
-                                    now);
+                                    append.stamp.send_time);
   }
+  has_unhandled_failure_ |= !is_accepted;
   has_work_.notify_all();
-  if (is_fenced_ || batch_number <= durable_through_ || is_fragment != get_batch().is_coded)
-    co_return;
-  get_batch().copies[member_index].state = is_accepted ? CopyState::durable : CopyState::absent;
-  if (is_accepted) record_durable_copy(get_batch(), member_index);
+  if (is_fenced_ || append.batch_number <= durable_through_) return;
+  InFlightBatch& batch = window_[get_value(append.batch_number) - get_value(durable_through_) - 1];
+  if (append.is_fragment != batch.is_coded) return;
+  batch.copies[member_index].state = is_accepted ? CopyState::durable : CopyState::absent;
+  if (is_accepted) record_durable_copy(batch, member_index);
 }
 
 void BatchReplicator::record_durable_copy(InFlightBatch& batch, size_t member_index) {
@@ -486,7 +513,7 @@ void BatchReplicator::send_heartbeats(MonotonicTime threshold, bool include_spar
                                                            ? threshold
                                                            : now - options_.member_failure_timeout);
     if (is_due && !member.heartbeat_send_time && !member.has_restarted) {
-      requests_.spawn(send_heartbeat(member_index, now));
+      heartbeats_.spawn(send_heartbeat(member_index, now));
     }
   }
 }
@@ -494,8 +521,7 @@ void BatchReplicator::send_heartbeats(MonotonicTime threshold, bool include_spar
 Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
   members_[member_index].heartbeat_send_time = now;
   const RequestStamp stamp = make_stamp(now);
-  const Result<Buffer> response =
-      co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
+  const Result<Buffer> response = co_await call_with_heartbeat(member_index);
   MemberState& member = members_[member_index];
   member.heartbeat_send_time.reset();
   if (response.ok()) {
@@ -512,33 +538,23 @@ Task<> BatchReplicator::send_heartbeat(size_t member_index, MonotonicTime now) {
 
 Task<bool> BatchReplicator::send_confirmation(size_t member_index) {
   const RequestStamp stamp = make_stamp(context_.runtime.get_monotonic_time());
-  const Result<Buffer> response =
-      co_await send_request(member_index, append_method, {}, options_.short_request_timeout);
+  const Result<Buffer> response = co_await call_with_heartbeat(member_index);
   handle_response(member_index, response, stamp);
   co_return renews_lease(response);
 }
 
-Task<Result<Buffer>> BatchReplicator::send_batch(size_t member_index, const InFlightBatch& batch) {
-  const Duration timeout = options_.long_request_timeout;
-  return send_request(
-      member_index, batch.is_periodic ? periodic_append_method : append_method,
-      batch.is_coded ? BufferChain{encode_fragment(batch.bytes, member_index)} : batch.bytes,
-      timeout);
+Buffer BatchReplicator::encode_append_header(size_t member_index) const {
+  const SegmentMember& member = members_[member_index].identity;
+  return Buffer::copy_from(get_object_bytes(AppendHeader{.node_id = NodeId{member.node_id()},
+                                                         .start_count = member.start_count(),
+                                                         .stream_id = stream_id_,
+                                                         .acknowledged_through = durable_through_,
+                                                         .folded_through = folded_through_}));
 }
 
-Task<Result<Buffer>> BatchReplicator::send_request(size_t member_index, rpc::Method method,
-                                                   const BufferChain& batch, Duration timeout) {
-  const SegmentMember& member = members_[member_index].identity;
-  const AppendHeader header{.node_id = NodeId{member.node_id()},
-                            .start_count = member.start_count(),
-                            .stream_id = stream_id_,
-                            .acknowledged_through = durable_through_,
-                            .folded_through = folded_through_};
-  BufferChain body;
-  body.reserve(1 + batch.size());
-  body.push_back(Buffer::copy_from(get_object_bytes(header)));
-  body.insert(body.end(), batch.begin(), batch.end());
-  return call_log_node(context_, header.node_id, method, std::move(body), timeout);
+Task<Result<Buffer>> BatchReplicator::call_with_heartbeat(size_t member_index) {
+  return call_log_node(context_, members_.get_node_id(member_index), append_method,
+                       {encode_append_header(member_index)}, options_.short_request_timeout);
 }
 
 bool BatchReplicator::handle_response(size_t member_index, const Result<Buffer>& response,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/metrics.h"
+#include "log/append_calls.h"
 #include "log/batch_builder.h"
 #include "log/log_protocol.h"
 #include "log/quorum_confirmer.h"
@@ -69,11 +70,6 @@ class BatchReplicator {
     CopyState state = CopyState::absent;
     MonotonicTime send_time;
   };
-  // What the acceptance of a request proves, since it is taken before the request is sent.
-  struct RequestStamp {
-    MonotonicTime send_time;
-    ReadNumber last_read_number{};
-  };
   struct InFlightBatch {
     size_t immediate_entry_count = 0;
     bool is_periodic = false;
@@ -105,7 +101,8 @@ class BatchReplicator {
   // Returns when the copy times out, or MonotonicTime::max() if its timeout has not started.
   MonotonicTime get_hedge_time(const InFlightBatch& batch, size_t member_index);
   MonotonicTime get_next_hedge_time();
-  Task<> send_copy(size_t member_index, BatchNumber batch_number, MonotonicTime now);
+  void send_copy(size_t member_index, size_t batch_index, MonotonicTime now);
+  void handle_append_response(const SentAppend& append, const Result<Buffer>& response);
   void record_durable_copy(InFlightBatch& batch, size_t member_index);
 
   size_t get_required_copy_count(size_t batch_index) const;
@@ -126,9 +123,8 @@ class BatchReplicator {
   Task<> send_heartbeat(size_t member_index, MonotonicTime now);
   Task<bool> send_confirmation(size_t member_index);
 
-  Task<Result<Buffer>> send_request(size_t member_index, rpc::Method method,
-                                    const BufferChain& batch, Duration timeout);
-  Task<Result<Buffer>> send_batch(size_t member_index, const InFlightBatch& batch);
+  Buffer encode_append_header(size_t member_index) const;
+  Task<Result<Buffer>> call_with_heartbeat(size_t member_index);
   RequestStamp make_stamp(MonotonicTime now) const {
     return {now, context_.seal_tokens.get_last_read_number()};
   }
@@ -162,9 +158,10 @@ class BatchReplicator {
   Condition has_batch_after_idle_mark_;
   Duration lease_period_ = options_.lease_period;
   MonotonicTime lease_expiry_time_ = MonotonicTime::min();
-  MonotonicTime renewal_time_;   // In any segment.
-  MonotonicTime progress_time_;  // Of the last advance, or of the first append since.
-  Duration smoothed_latency_{};  // A moving average of each batch's second-fastest copy.
+  MonotonicTime renewal_time_;          // In any segment.
+  MonotonicTime progress_time_;         // Of the last advance, or of the first append since.
+  Duration smoothed_latency_{};         // A moving average of each batch's second-fastest copy.
+  bool has_unhandled_failure_ = false;  // Of an append, since the sender last chose members.
   Condition has_work_;
   Condition has_progress_;
   Condition has_failure_;
@@ -180,7 +177,10 @@ class BatchReplicator {
       options_.min_hedge_delay,
       std::bind_front(&BatchReplicator::send_confirmation, this),
       [this] { return may_acknowledge(context_.runtime.get_monotonic_time()); }};
-  TaskGroup requests_;  // To the current segment.
+  // The requests to the current segment.
+  AppendCalls appends_{options_.long_request_timeout,
+                       std::bind_front(&BatchReplicator::handle_append_response, this)};
+  TaskGroup heartbeats_;
   TaskGroup tick_task_;
   TaskGroup tasks_;
 };

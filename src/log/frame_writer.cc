@@ -17,10 +17,11 @@ constexpr Duration full_device_retry_interval = 1s;
 
 FrameWriter::FrameWriter(Runtime& runtime, const LogNodeOptions& options,
                          std::vector<std::shared_ptr<LogFile>> files, uint64_t salt,
-                         uint64_t start_count)
+                         uint64_t start_count, CommitHandler handle_commit)
     : runtime_(runtime),
       options_(options),
       salt_(salt),
+      handle_commit_(std::move(handle_commit)),
       pool_(runtime.get_file_system(), options, std::move(files)),
       synced_position_{.start_count = start_count} {}
 
@@ -33,9 +34,9 @@ Task<Status> FrameWriter::start() {
   co_return Status();
 }
 
-Future<Result<BatchLocation>> FrameWriter::append_batch(const BufferChain& batch,
-                                                        MonotonicTime commit_time) {
-  const size_t size = get_total_size(batch);
+void FrameWriter::append_batch(std::span<const ByteSpan> pieces, MonotonicTime commit_time) {
+  size_t size = 0;
+  for (const ByteSpan piece : pieces) size += piece.size();
   if (queue_.empty() || !queue_.back().accepts_batches ||
       queue_.back().body_size + size > options_.max_frame_size) {
     queue_.push_back({.buffer = take_frame_buffer(size)});
@@ -43,12 +44,11 @@ Future<Result<BatchLocation>> FrameWriter::append_batch(const BufferChain& batch
   QueuedFrame& frame = queue_.back();
   std::byte* position = frame.buffer.data() + sizeof(LogFrameHeader) + frame.body_size;
   frame.parts.emplace_back(position, size);
-  for (const Buffer& piece : batch) position = copy_bytes_for_device(piece, position);
+  for (const ByteSpan piece : pieces) position = copy_bytes_for_device(piece, position);
   frame.body_size += size;
   frame.commit_time = std::min(frame.commit_time, commit_time);
   queued_bytes_ += size;
   is_batch_queued_.notify_all();
-  return frame.locations.emplace_back();
 }
 
 Buffer FrameWriter::take_frame_buffer(uint64_t body_size) {
@@ -117,7 +117,7 @@ Task<> FrameWriter::commit_frame(QueuedFrame& frame) {
   frame.accepts_batches = false;
   const uint64_t frame_size = get_log_frame_size(frame.body_size);
   Status status = device_status_;
-  if (status.ok()) status = co_await reserve_space(frame_size);
+  if (status.ok() && !has_space_for(frame_size)) status = co_await reserve_space(frame_size);
   uint64_t batch_offset = write_offset_ + sizeof(LogFrameHeader);
   if (status.ok()) {
     status =
@@ -125,14 +125,13 @@ Task<> FrameWriter::commit_frame(QueuedFrame& frame) {
   }
   if (status.ok()) ++current_file_->contents.batch_frame_count;
   record_error(status);
-  for (size_t index = 0; index < frame.parts.size(); ++index) {
+  for (const ByteSpan batch : frame.parts) {
     if (status.ok()) {
-      frame.locations[index].set_value(
-          BatchLocation{current_file_->shared_from_this(), batch_offset});
+      handle_commit_(BatchLocation{current_file_->shared_from_this(), batch_offset});
     } else {
-      frame.locations[index].set_value(status);
+      handle_commit_(status);
     }
-    batch_offset += frame.parts[index].size();
+    batch_offset += batch.size();
   }
   queued_bytes_ -= frame.body_size;
   if (spare_buffers_.size() < max_spare_buffer_count &&
@@ -141,10 +140,14 @@ Task<> FrameWriter::commit_frame(QueuedFrame& frame) {
   }
 }
 
+bool FrameWriter::has_space_for(uint64_t frame_size) {
+  return current_file_ != nullptr && write_offset_ + frame_size <= current_file_->size &&
+         !(current_file_->contents.batch_frame_count > 0 &&
+           runtime_.should_inject_fault("log.switch_file_early"));
+}
+
 Task<Status> FrameWriter::reserve_space(uint64_t frame_size) {
-  if (current_file_ == nullptr || (current_file_->contents.batch_frame_count > 0 &&
-                                   (write_offset_ + frame_size > current_file_->size ||
-                                    runtime_.should_inject_fault("log.switch_file_early")))) {
+  if (current_file_ == nullptr || current_file_->contents.batch_frame_count > 0) {
     VARVE_CO_RETURN_IF_ERROR(co_await switch_file());
   }
   const Status status = co_await extend_current_file(frame_size);

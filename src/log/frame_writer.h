@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <deque>
 #include <map>
 
@@ -15,15 +17,20 @@ namespace varve::log {
 // Thread: one event loop.
 class FrameWriter {
  public:
+  // Called once for each batch, in the order of append_batch, when it is durable or has failed. A
+  // full device is kResourceExhausted.
+  using CommitHandler = std::function<void(Result<BatchLocation>)>;
+
   FrameWriter(Runtime& runtime, const LogNodeOptions& options,
-              std::vector<std::shared_ptr<LogFile>> files, uint64_t salt, uint64_t start_count);
+              std::vector<std::shared_ptr<LogFile>> files, uint64_t salt, uint64_t start_count,
+              CommitHandler handle_commit);
 
   // Writes the first manifest, in another file than the previous process used last. On a full
   // device it succeeds without one, and is_full holds until a retry has written it.
   Task<Status> start();
-  // Copies batch, which is verified, and resolves when it is durable. A full device is
-  // kResourceExhausted. A frame waits for the earliest commit_time of its batches.
-  Future<Result<BatchLocation>> append_batch(const BufferChain& batch, MonotonicTime commit_time);
+  // Copies the pieces of a verified batch. A frame waits for the earliest commit_time of its
+  // batches.
+  void append_batch(std::span<const ByteSpan> pieces, MonotonicTime commit_time);
 
   // Replaces the files that existed at the first call with erasure_id, whose stale frames can have
   // any earlier write. Returns how many remain; call it again until their batches are folded.
@@ -42,8 +49,7 @@ class FrameWriter {
   // device is busy with the previous frame.
   struct QueuedFrame {
     Buffer buffer;
-    std::vector<ByteSpan> parts;  // Within buffer.
-    std::vector<Future<Result<BatchLocation>>> locations;
+    absl::InlinedVector<ByteSpan, 8> parts;  // Within buffer.
     uint64_t body_size = 0;
     MonotonicTime commit_time = MonotonicTime::max();
     bool accepts_batches = true;
@@ -52,6 +58,7 @@ class FrameWriter {
   Task<> run_commit_loop();
   Buffer take_frame_buffer(uint64_t body_size);
   Task<> commit_frame(QueuedFrame& frame);
+  bool has_space_for(uint64_t frame_size);
   Task<Status> reserve_space(uint64_t frame_size);
   Task<Status> extend_current_file(uint64_t frame_size);
   Task<Status> switch_file();
@@ -65,6 +72,7 @@ class FrameWriter {
   Runtime& runtime_;
   const LogNodeOptions options_;
   const uint64_t salt_;
+  const CommitHandler handle_commit_;
   LogFilePool pool_;
   LogFile* current_file_ = nullptr;  // Null until the first manifest.
   uint64_t write_offset_ = 0;

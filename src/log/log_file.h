@@ -36,11 +36,9 @@ struct BatchLocation {
 struct StoredBatch {
   Buffer prefix;  // The batch header and the entry records.
   BatchLocation location;
+  // Repeats the header's, because prefix has left the processor's cache when it is dropped.
+  uint64_t batch_size = 0;
 
-  // batch is verified and has header.
-  static StoredBatch create(const BatchHeader& header, ByteSpan batch, BatchLocation location) {
-    return {Buffer::copy_from(batch.first(header.get_prefix_size())), std::move(location)};
-  }
   BatchHeader get_header() const { return ByteReader(prefix).read<BatchHeader>(); }
   // response is a SealResponse or a ReadEntriesResponse.
   void add_to_response(auto& response) const {

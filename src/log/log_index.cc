@@ -7,8 +7,22 @@ namespace varve::log {
 namespace {
 
 constexpr size_t dropped_batches_per_iteration = 512;
+constexpr size_t prefix_space_size = 16 * kibibyte;
 
 }  // namespace
+
+StoredBatch IndexedStream::create_stored_batch(ByteSpan batch) {
+  const auto header = ByteReader(batch).read<BatchHeader>();
+  const ByteSpan prefix = batch.first(header.get_prefix_size());
+  if (prefix.size() > prefix_space_size / 8)
+    return {.prefix = Buffer::copy_from(prefix), .batch_size = header.get_batch_size()};
+  if (prefix.size() > prefix_space.size()) prefix_space = Buffer::allocate(prefix_space_size);
+  copy_bytes(prefix, prefix_space.data());
+  StoredBatch stored{.prefix = prefix_space.slice(0, prefix.size()),
+                     .batch_size = header.get_batch_size()};
+  prefix_space = prefix_space.slice(prefix.size());
+  return stored;
+}
 
 LogIndex::LogIndex(meta::NodeContext context, Duration maintenance_interval)
     : context_(context),
@@ -34,23 +48,28 @@ void LogIndex::insert_batch(IndexedStream& stream, StoredBatch batch) {
   const BatchHeader header = batch.get_header();
   stream.acknowledged_through = std::max(stream.acknowledged_through, header.acknowledged_through);
   if (header.batch_number <= stream.folded_through) return;
-  // A delayed fragment can follow the copy to which the writer has fallen back.
-  if (header.is_fragment() && stream.has_whole_batch(header.batch_number) &&
-      is_rule_enforced("log.fragment_replaces_no_copy")) {
-    return;
+  if (!stream.batches.empty() && header.batch_number <= stream.batches.rbegin()->first) {
+    // A delayed fragment can follow the copy to which the writer has fallen back.
+    if (header.is_fragment() && stream.has_whole_batch(header.batch_number) &&
+        is_rule_enforced("log.fragment_replaces_no_copy")) {
+      return;
+    }
+    erase_batch(stream, header.batch_number);
   }
-  erase_batch(stream, header.batch_number);
-  index_bytes_ += header.get_prefix_size();
-  batch_bytes_ += header.get_batch_size();
-  stream.batches.emplace(header.batch_number, std::move(batch));
+  index_bytes_ += batch.prefix.size();
+  batch_bytes_ += batch.batch_size;
+  stream.batches.emplace_hint(stream.batches.end(), header.batch_number, std::move(batch));
 }
 
 void LogIndex::erase_batch(IndexedStream& stream, BatchNumber batch_number) {
   const auto batch = stream.batches.find(batch_number);
-  if (batch == stream.batches.end()) return;
-  const BatchHeader header = batch->second.get_header();
-  index_bytes_ -= header.get_prefix_size();
-  batch_bytes_ -= header.get_batch_size();
+  if (batch != stream.batches.end()) erase_batch(stream, batch);
+}
+
+void LogIndex::erase_batch(IndexedStream& stream,
+                           absl::btree_map<BatchNumber, StoredBatch>::iterator batch) {
+  index_bytes_ -= batch->second.prefix.size();
+  batch_bytes_ -= batch->second.batch_size;
   stream.batches.erase(batch);
 }
 
@@ -111,7 +130,7 @@ Task<> LogIndex::drop_folded_batches() {
     for (const auto& [id, stream] : streams_) {
       while (remaining_count > 0 && !stream->batches.empty() &&
              stream->batches.begin()->first <= stream->folded_through) {
-        erase_batch(*stream, stream->batches.begin()->first);
+        erase_batch(*stream, stream->batches.begin());
         --remaining_count;
       }
     }
@@ -125,7 +144,7 @@ bool LogIndex::is_unresponsive(const IndexedStream& stream) const {
 }
 
 void LogIndex::forget_empty_streams() {
-  std::erase_if(streams_, [this](const auto& element) {
+  absl::erase_if(streams_, [this](const auto& element) {
     const auto& [id, stream] = element;
     if (stream.use_count() > 1 || !stream->batches.empty() || !is_unresponsive(*stream))
       return false;

@@ -3,8 +3,6 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <map>
-
 #include "log/commit_barrier.h"
 #include "log/log_file.h"
 #include "meta/cluster/node_context.h"
@@ -22,9 +20,13 @@ struct IndexedStream {
   bool is_sealed = false;
   bool is_deleted = false;
   std::shared_ptr<CommitBarrier::Group> commit_group;
+  Buffer prefix_space;  // The unused end of the allocation that has the newest prefix.
   size_t pending_write_count = 0;
   Condition is_write_finished;
 
+  // Copies the prefix of batch, which is verified. The prefixes of a stream are dropped in order,
+  // so they share allocations.
+  StoredBatch create_stored_batch(ByteSpan batch);
   bool has_whole_batch(BatchNumber batch_number) const {
     const auto batch = batches.find(batch_number);
     return batch != batches.end() && !batch->second.get_header().is_fragment();
@@ -56,6 +58,8 @@ class LogIndex {
   uint64_t get_batch_bytes() const { return batch_bytes_; }
 
  private:
+  void erase_batch(IndexedStream& stream,
+                   absl::btree_map<BatchNumber, StoredBatch>::iterator batch);
   Task<> refresh_streams(std::function<bool(const IndexedStream&)> predicate);
   Task<> refresh_stream_group(std::vector<StreamId> ids);
   Task<> drop_folded_batches();
@@ -64,7 +68,7 @@ class LogIndex {
 
   meta::NodeContext context_;
   const Duration response_timeout_;
-  std::map<StreamId, std::shared_ptr<IndexedStream>> streams_;
+  absl::btree_map<StreamId, std::shared_ptr<IndexedStream>> streams_;
   absl::flat_hash_set<StreamId> forgotten_sealed_streams_;
   // The renewal_time of a stream that is not in streams_.
   MonotonicTime forgotten_renewal_time_;

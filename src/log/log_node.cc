@@ -1,7 +1,5 @@
 #include "log/log_node.h"
 
-#include <absl/cleanup/cleanup.h>
-
 #include "base/safety_rule.h"
 #include "log/log_scan.h"
 
@@ -10,21 +8,46 @@ namespace {
 
 constexpr uint64_t min_capacity_bytes = 256 * kibibyte;
 
-BufferChain encode_outcome(AppendOutcome outcome, meta::SealToken token) {
-  BufferChain response;
-  const Buffer& bytes = response.emplace_back(Buffer::allocate(sizeof(outcome) + sizeof(token)));
+void send_outcome(rpc::RpcServer::Responder& responder, AppendOutcome outcome,
+                  meta::SealToken token) {
+  std::array<std::byte, sizeof(outcome) + sizeof(token)> bytes{};
   copy_bytes(get_object_bytes(token), copy_bytes(get_object_bytes(outcome), bytes.data()));
-  return response;
+  responder.send_response(ByteSpan(bytes));
 }
 
 Task<Result<BufferChain>> refuse_request(Status error) { co_return error; }
 
-Status verify_received_batch(ByteSpan batch, StreamId stream_id) {
-  VARVE_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch));
+Status verify_received_batch(ByteSpan batch, StreamId stream_id, PayloadCheck payload_check) {
+  VARVE_ASSIGN_OR_RETURN(const BatchHeader header, verify_batch(batch, payload_check));
   if (header.stream_id == stream_id && header.get_batch_size() == batch.size()) return {};
   return make_error(StatusCode::kInvalidArgument,
                     "batch of stream_id={} size={} is in a request for stream_id={} size={}",
                     header.stream_id, header.get_batch_size(), stream_id, batch.size());
+}
+
+struct AppendRequest {
+  AppendHeader header;
+  absl::InlinedVector<ByteSpan, 4> batch_pieces;  // Empty in a heartbeat.
+};
+
+// Only a writer in this process passes a batch in several buffers, and it has just encoded them.
+Result<AppendRequest> parse_append(const rpc::DirectRequest& request) {
+  const ByteSpan first = request.body.empty() ? ByteSpan() : request.body.front();
+  ByteReader reader(first);
+  AppendRequest append{.header = reader.read<AppendHeader>()};
+  if (!reader.is_valid() || append.header.version != append_protocol_version) {
+    return make_error(StatusCode::kInvalidArgument,
+                      "append request of size={} is truncated or has unsupported version={}",
+                      first.size(), append.header.version);
+  }
+  if (reader.get_remaining_size() > 0) {
+    VARVE_RETURN_IF_ERROR(verify_received_batch(
+        append.batch_pieces.emplace_back(first.subspan(sizeof(AppendHeader))),
+        append.header.stream_id,
+        request.is_integrity_protected ? PayloadCheck::sizes : PayloadCheck::checksums));
+  }
+  for (const Buffer& piece : request.body.subspan(1)) append.batch_pieces.emplace_back(piece);
+  return append;
 }
 
 }  // namespace
@@ -82,7 +105,7 @@ Task<Status> LogNode::start() {
   // Otherwise the first manifest lists the files of folded batches, and each restart adds a file.
   co_await streams_.refresh_all_streams();
   frames_.emplace(context_.runtime, options_, std::move(log.files), record.salt(),
-                  record.start_count());
+                  record.start_count(), std::bind_front(&LogNode::finish_oldest_batch, this));
   VARVE_CO_RETURN_IF_ERROR(co_await frames_->start());
   // With a mark published before the first append, an empty disk is always detected.
   if (record.synced_start_count() == 0 && frames_->get_synced_position().frame_number == 0) {
@@ -105,17 +128,14 @@ void LogNode::refuse_requests(rpc::RpcServer& server, Status error) {
 }
 
 void LogNode::register_handlers(rpc::RpcServer& server) {
-  const auto register_raw = [&](rpc::Method method, auto handler, auto... arguments) {
-    server.register_handler(method, [this, handler, arguments...](rpc::RpcRequest request) {
-      return (this->*handler)(std::move(request.body), arguments...);
+  const auto register_raw = [&](rpc::Method method, auto handler) {
+    server.register_handler(method, [this, handler](rpc::RpcRequest request) {
+      return (this->*handler)(std::move(request.body));
     });
   };
   for (const rpc::Method method : {append_method, periodic_append_method}) {
-    const bool is_periodic = method == periodic_append_method;
-    register_raw(method, &LogNode::handle_remote_append, is_periodic);
-    server.register_local_handler(method, [this, is_periodic](BufferChain body) {
-      return handle_local_append(std::move(body), is_periodic);
-    });
+    server.register_direct_handler(
+        method, std::bind_front(&LogNode::handle_append, this, method == periodic_append_method));
   }
   register_raw(read_payloads_method, &LogNode::handle_read_payloads);
   register_raw(read_batch_method, &LogNode::handle_read_batch);
@@ -193,26 +213,39 @@ AppendOutcome LogNode::admit_append(const AppendHeader& header, IndexedStream& s
   return is_full() ? AppendOutcome::full : AppendOutcome::accepted;
 }
 
-Task<Status> LogNode::store_batch(IndexedStream& stream, BufferChain batch, bool is_periodic) {
-  const auto header = ByteReader(batch.front()).read<BatchHeader>();
+void LogNode::store_batch(PendingBatch pending, std::span<const ByteSpan> pieces,
+                          bool is_periodic) {
+  IndexedStream& stream = *pending.stream;
+  pending.stored = stream.create_stored_batch(pieces.front());
+  pending.entry_count = pending.stored.get_header().entry_count;
   ++stream.pending_write_count;
   const MonotonicTime now = context_.runtime.get_monotonic_time();
   options_.report_append(now);
-  context_.runtime.poll_until(serial_writer_.record_arrival(header.entry_count, now));
-  const absl::Cleanup finish_write = [&] {
-    serial_writer_.record_completion(header.entry_count);
-    --stream.pending_write_count;
-    stream.is_write_finished.notify_all();
-  };
-  StoredBatch stored = StoredBatch::create(header, batch.front(), {});
-  const MonotonicTime commit_time =
-      is_periodic ? commit_barrier_.record_arrival(stream.commit_group, now) : now;
-  const Future<Result<BatchLocation>> location = frames_->append_batch(batch, commit_time);
-  batch.clear();  // The connection can receive the next batch into the same memory.
-  VARVE_CO_ASSIGN_OR_RETURN(stored.location, co_await location.wait_for_value());
-  if (is_stopped_) co_return check_request(context_.node_id);
-  streams_.insert_batch(stream, std::move(stored));
-  co_return Status();
+  context_.runtime.poll_until(serial_writer_.record_arrival(pending.entry_count, now));
+  frames_->append_batch(
+      pieces, is_periodic ? commit_barrier_.record_arrival(stream.commit_group, now) : now);
+  pending_batches_.push_back(std::move(pending));
+}
+
+void LogNode::finish_oldest_batch(Result<BatchLocation> location) {
+  PendingBatch& pending = pending_batches_.front();
+  IndexedStream& stream = *pending.stream;
+  Status status = location.status();
+  if (status.ok() && is_stopped_) status = check_request(context_.node_id);
+  if (status.ok()) {
+    pending.stored.location = *std::move(location);
+    streams_.insert_batch(stream, std::move(pending.stored));
+  }
+  serial_writer_.record_completion(pending.entry_count);
+  --stream.pending_write_count;
+  stream.is_write_finished.notify_all();
+  if (auto* responder = std::get_if<rpc::RpcServer::Responder>(&pending.recipient)) {
+    status.ok() ? send_outcome(*responder, AppendOutcome::accepted, pending.token)
+                : responder->send_response(status);
+  } else {
+    std::get<Future<Status>>(pending.recipient).set_value(status);
+  }
+  pending_batches_.pop_front();
 }
 
 Task<Result<std::shared_ptr<IndexedStream>>> LogNode::seal_stream(RecoveryTarget target) {
@@ -230,41 +263,18 @@ Task<Result<std::shared_ptr<IndexedStream>>> LogNode::seal_stream(RecoveryTarget
   co_return stream;
 }
 
-Task<Result<BufferChain>> LogNode::handle_remote_append(Buffer body, bool is_periodic) {
-  ByteReader reader(body);
-  const auto header = reader.read<AppendHeader>();
-  if (!reader.is_valid() || header.version != append_protocol_version) {
-    co_return make_error(StatusCode::kInvalidArgument,
-                         "append request of size={} is truncated or has unsupported version={}",
-                         body.size(), header.version);
-  }
-  BufferChain batch;
-  if (reader.get_remaining_size() > 0) {
-    batch.push_back(std::exchange(body, {}).slice(sizeof(AppendHeader)));
-    VARVE_CO_RETURN_IF_ERROR(verify_received_batch(batch.front(), header.stream_id));
-  }
-  co_return co_await handle_append(header, std::move(batch), is_periodic);
-}
-
-// The writer has just computed the checksums from these same buffers, so they are not verified.
-Task<Result<BufferChain>> LogNode::handle_local_append(BufferChain body, bool is_periodic) {
-  VARVE_CHECK(body.front().size() == sizeof(AppendHeader),
-              "a local append starts with a buffer of size={}", body.front().size());
-  const auto header = ByteReader(body.front()).read<AppendHeader>();
-  body.erase(body.begin());
-  return handle_append(header, std::move(body), is_periodic);
-}
-
-Task<Result<BufferChain>> LogNode::handle_append(AppendHeader header, BufferChain batch,
-                                                 bool is_periodic) {
-  VARVE_CO_RETURN_IF_ERROR(check_request(header.node_id));
-  const std::shared_ptr<IndexedStream> stream = streams_.get_stream(header.stream_id);
-  const AppendOutcome outcome = admit_append(header, *stream);
+void LogNode::handle_append(bool is_periodic, rpc::DirectRequest request,
+                            rpc::RpcServer::Responder responder) {
+  const Result<AppendRequest> append = parse_append(request);
+  const Status status = append.ok() ? check_request(append->header.node_id) : append.status();
+  if (!status.ok()) return responder.send_response(status);
+  std::shared_ptr<IndexedStream> stream = streams_.get_stream(append->header.stream_id);
+  const AppendOutcome outcome = admit_append(append->header, *stream);
   const meta::SealToken token = context_.seal_tokens.get_own_token();
-  if (outcome == AppendOutcome::accepted && !batch.empty()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, std::move(batch), is_periodic));
-  }
-  co_return encode_outcome(outcome, token);
+  if (outcome != AppendOutcome::accepted || append->batch_pieces.empty())
+    return send_outcome(responder, outcome, token);
+  store_batch({.stream = std::move(stream), .token = token, .recipient = std::move(responder)},
+              append->batch_pieces, is_periodic);
 }
 
 Task<Result<LogProbeResponse>> LogNode::handle_probe(LogProbeRequest request) {
@@ -337,10 +347,12 @@ Task<Result<CopyBatchResponse>> LogNode::handle_copy_batch(CopyBatchRequest requ
     co_return make_error(StatusCode::kResourceExhausted, "the log queue of node_id={} is full",
                          context_.node_id);
   }
-  BufferChain batch{Buffer::copy_from(to_bytes(request.batch()))};
-  VARVE_CO_RETURN_IF_ERROR(
-      verify_received_batch(batch.front(), StreamId{request.target().stream_id()}));
-  VARVE_CO_RETURN_IF_ERROR(co_await store_batch(*stream, std::move(batch), false));
+  const ByteSpan batch = to_bytes(request.batch());
+  VARVE_CO_RETURN_IF_ERROR(verify_received_batch(batch, StreamId{request.target().stream_id()},
+                                                 PayloadCheck::checksums));
+  const Future<Status> status;
+  store_batch({.stream = stream, .recipient = status}, {&batch, 1}, false);
+  VARVE_CO_RETURN_IF_ERROR(co_await status.wait_for_value());
   co_return response;
 }
 

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <deque>
+#include <variant>
+
 #include "log/batch_reader.h"
 #include "log/frame_writer.h"
 #include "meta/cluster/node_context.h"
@@ -41,6 +44,16 @@ class LogNode {
   LogHandover stop_for_restart();
 
  private:
+  // A batch that waits for the device.
+  struct PendingBatch {
+    std::shared_ptr<IndexedStream> stream;
+    StoredBatch stored;
+    uint32_t entry_count = 0;
+    meta::SealToken token{};  // At the time of its admission.
+    // An append has a responder; the copy of a recoverer has a future.
+    std::variant<rpc::RpcServer::Responder, Future<Status>> recipient;
+  };
+
   LogNode(meta::NodeContext context, LogNodeOptions options);
 
   Task<Status> start();
@@ -52,14 +65,13 @@ class LogNode {
   Status check_request(NodeId node_id) const;
   bool is_full() const;
   AppendOutcome admit_append(const AppendHeader& header, IndexedStream& stream);
-  // batch is verified, and its first buffer has its whole prefix.
-  Task<Status> store_batch(IndexedStream& stream, BufferChain batch, bool is_periodic);
+  // pieces form a verified batch, and the first has its whole prefix.
+  void store_batch(PendingBatch pending, std::span<const ByteSpan> pieces, bool is_periodic);
+  void finish_oldest_batch(Result<BatchLocation> location);
   Task<Result<std::shared_ptr<IndexedStream>>> seal_stream(RecoveryTarget target);
 
-  Task<Result<BufferChain>> handle_remote_append(Buffer body, bool is_periodic);
-  Task<Result<BufferChain>> handle_local_append(BufferChain body, bool is_periodic);
-  // batch is empty in a heartbeat.
-  Task<Result<BufferChain>> handle_append(AppendHeader header, BufferChain batch, bool is_periodic);
+  void handle_append(bool is_periodic, rpc::DirectRequest request,
+                     rpc::RpcServer::Responder responder);
   Task<Result<LogProbeResponse>> handle_probe(LogProbeRequest request);
   Task<Result<ReplaceFilesResponse>> handle_replace_files(ReplaceFilesRequest request);
   Task<Result<SealResponse>> handle_seal(SealRequest request);
@@ -75,6 +87,7 @@ class LogNode {
   CommitBarrier commit_barrier_;
   std::optional<FrameWriter> frames_;
   LogIndex streams_;
+  std::deque<PendingBatch> pending_batches_;  // In the order in which frames_ commits them.
   BatchReader reader_;
   WallTime latest_scanned_timestamp_;
   uint64_t first_intact_start_count_ = 0;

@@ -8,13 +8,16 @@
 
 namespace varve::log {
 
+inline Result<std::string> find_log_address(const meta::NodeContext& context, NodeId node_id) {
+  const meta::NodeRecord* node = context.membership.find_node(node_id);
+  if (node != nullptr && !node->log_address().empty()) return node->log_address();
+  return make_error(StatusCode::kUnavailable, "node_id={} has no known log address", node_id);
+}
+
 inline Task<Result<Buffer>> call_log_node(meta::NodeContext context, NodeId node_id,
                                           rpc::Method method, BufferChain body, Duration timeout) {
-  const meta::NodeRecord* node = context.membership.find_node(node_id);
-  if (node == nullptr || node->log_address().empty()) {
-    co_return make_error(StatusCode::kUnavailable, "node_id={} has no known log address", node_id);
-  }
-  co_return co_await context.rpc.call(node->log_address(), method, std::move(body), timeout);
+  VARVE_CO_ASSIGN_OR_RETURN(std::string address, find_log_address(context, node_id));
+  co_return co_await context.rpc.call(std::move(address), method, std::move(body), timeout);
 }
 
 // Sets the target of request, and sends it.

@@ -128,8 +128,10 @@ class LogScanner {
       log_.newest_position = std::max(log_.newest_position, frame.header.position);
       if (frame.header.kind == LogFrameKind::batches) ++file.contents.batch_frame_count;
       for (const BatchExtent& batch : frame.batches) {
-        log_.batches.push_back(StoredBatch::create(batch.header, bytes.slice(batch.offset),
-                                                   {file.shared_from_this(), batch.offset}));
+        const Buffer prefix = bytes.slice(batch.offset, batch.header.get_prefix_size());
+        log_.batches.push_back({.prefix = Buffer::copy_from(prefix),
+                                .location = {file.shared_from_this(), batch.offset},
+                                .batch_size = batch.header.get_batch_size()});
       }
     }
     co_return positions;

@@ -4,12 +4,15 @@
 
 #include "log/stream_options.h"
 #include "log/stream_record.h"
+#include "rpc/rpc_client.h"
 
 namespace varve::log {
 
 // The writer's view of one member of its current segment.
 struct MemberState {
   SegmentMember identity;
+  // Set at the first append. The address of a log node changes only with its start count.
+  rpc::RpcPeer* peer = nullptr;
   // Set after a timeout or failure. It then gets heartbeats, but no batches.
   std::optional<MonotonicTime> suspect_since;
   bool has_restarted = false;

@@ -4,8 +4,10 @@
 
 namespace varve::rpc {
 
-ClientConnection::PendingCall::~PendingCall() {
-  if (!is_linked() || connection_->received_frame_count_ != initial_frame_count_) return;
+void PendingCall::abandon() {
+  if (!is_pending()) return;
+  unlink();
+  if (connection_ == nullptr || connection_->received_frame_count_ != initial_frame_count_) return;
   connection_->needs_probe_ = true;
   connection_->is_probe_requested_.notify_all();
 }
@@ -15,27 +17,24 @@ ClientConnection::ClientConnection(Runtime& runtime, const TlsContext* tls, std:
     : runtime_(runtime), tls_(tls), address_(std::move(address)), options_(options) {
   write_preamble(writer_.emplace());
   if (!options_.cluster_id.empty()) {
-    write_frame(*writer_, {.method = identify_method},
-                {Buffer::copy_from(to_bytes(options_.cluster_id))});
+    write_frame(*writer_, {.method = identify_method}, to_bytes(options_.cluster_id));
   }
   if (options_.incarnations != nullptr) {
     write_frame(*writer_, {.method = incarnation_method},
-                {options_.incarnations->encode_own_incarnation()});
+                ByteSpan(options_.incarnations->encode_own_incarnation()));
   }
   tasks_.spawn(run_connection());
 }
 
-Status ClientConnection::send_request(Method method, BufferChain body, PendingCall& call) {
+Status ClientConnection::send_request(Method method, std::span<const Buffer> body,
+                                      PendingCall& call) {
   VARVE_RETURN_IF_ERROR(status_);
   if (writer_->get_queued_size() >= options_.max_send_queue_size) {
     return make_error(StatusCode::kUnavailable, "send queue to address={} is full: queued_size={}",
                       address_, writer_->get_queued_size());
   }
-  call.connection_ = this;
-  call.call_id_ = ++last_call_id_;
   call.initial_frame_count_ = received_frame_count_;
-  pending_calls_.push_back(call);
-  write_frame(*writer_, {.call_id = call.call_id_, .method = method}, std::move(body));
+  write_frame(*writer_, {.call_id = pending_calls_.add_call(call, this), .method = method}, body);
   return {};
 }
 
@@ -58,7 +57,7 @@ Task<> ClientConnection::close_after(Task<Status> task) {
   if (received_frame_count_ == 0) {
     reconnect_time_ = runtime_.get_monotonic_time() + options_.reconnect_backoff;
   }
-  while (!pending_calls_.empty()) complete_call(*pending_calls_.begin(), status_);
+  pending_calls_.fail_all_calls(status_);
   is_closed_.notify_all();
 }
 
@@ -83,12 +82,11 @@ Task<Status> ClientConnection::receive_responses() {
       peer = options_.incarnations->observe_peer(frame.body);
     }
     VARVE_CO_RETURN_IF_ERROR(peer.check_is_latest());
-    const auto call = pending_calls_.find(frame.header.call_id);
-    if (call == pending_calls_.end()) continue;
     if (code == StatusCode::kOk) {
-      complete_call(*call, std::move(frame.body));
+      pending_calls_.complete_call(frame.header.call_id, std::move(frame.body));
     } else {
-      complete_call(*call, make_error(code, "{}", to_string_view(frame.body)));
+      pending_calls_.complete_call(frame.header.call_id,
+                                   make_error(code, "{}", to_string_view(frame.body)));
     }
   }
 }
@@ -116,14 +114,9 @@ Task<Status> ClientConnection::detect_unresponsiveness() {
     }
     while (!needs_probe_) co_await is_probe_requested_.wait();
     frame_count = received_frame_count_;
-    write_frame(*writer_, {.call_id = ++last_call_id_, .method = ping_method}, {});
+    write_frame(*writer_, {.call_id = pending_calls_.allocate_id(), .method = ping_method},
+                ByteSpan());
   }
-}
-
-void ClientConnection::complete_call(PendingCall& call, Result<Buffer> result) {
-  call.unlink();
-  call.result = std::move(result);
-  call.has_result.notify_all();
 }
 
 }  // namespace varve::rpc

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "rpc/frame.h"
+#include "rpc/pending_call.h"
 #include "rpc/tls.h"
 #include "runtime/runtime.h"
 
@@ -26,44 +27,22 @@ struct RpcClientOptions {
 // unresponsive peer. An idle connection has no timer. Thread: owned by one event loop.
 class ClientConnection {
  public:
-  // Receives the outcome of one request. Destroying it earlier abandons the request.
-  class PendingCall : public boost::intrusive::set_base_hook<
-                          boost::intrusive::link_mode<boost::intrusive::auto_unlink>> {
-   public:
-    PendingCall() = default;
-    PendingCall(const PendingCall&) = delete;
-    ~PendingCall();
-
-    std::optional<Result<Buffer>> result;
-    Condition has_result;
-
-   private:
-    friend class ClientConnection;
-    ClientConnection* connection_ = nullptr;  // Valid while is_linked().
-    uint64_t call_id_ = 0;
-    uint64_t initial_frame_count_ = 0;
-  };
-
   ClientConnection(Runtime& runtime, const TlsContext* tls, std::string address,
                    const RpcClientOptions& options);
 
-  Status send_request(Method method, BufferChain body, PendingCall& call);
+  Status send_request(Method method, std::span<const Buffer> body, PendingCall& call);
   bool should_be_replaced() const {
     return !status_.ok() && runtime_.get_monotonic_time() >= reconnect_time_;
   }
 
  private:
-  struct CallIdOf {
-    using type = uint64_t;
-    uint64_t operator()(const PendingCall& call) const { return call.call_id_; }
-  };
+  friend class PendingCall;
 
   Task<> run_connection();
   Task<Status> receive_responses();
   Task<Status> detect_unresponsiveness();
   Task<> close_after(Task<Status> task);
   void record_received_frame();
-  static void complete_call(PendingCall& call, Result<Buffer> result);
 
   Runtime& runtime_;
   const TlsContext* tls_;
@@ -71,15 +50,12 @@ class ClientConnection {
   RpcClientOptions options_;
   Status status_;  // Not ok once the connection is closed.
   MonotonicTime reconnect_time_;
-  uint64_t last_call_id_ = 0;
   uint64_t received_frame_count_ = 0;  // The preamble counts as one.
   bool needs_probe_ = false;
   Condition is_closed_;
   Condition has_received_;
   Condition is_probe_requested_;
-  boost::intrusive::set<PendingCall, boost::intrusive::key_of_value<CallIdOf>,
-                        boost::intrusive::constant_time_size<false>>
-      pending_calls_;
+  PendingCalls pending_calls_;
   std::unique_ptr<Socket> socket_;
   std::optional<SocketWriter> writer_;
   TaskGroup tasks_;

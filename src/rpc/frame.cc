@@ -33,6 +33,12 @@ Status validate_header(const FrameHeader& header) {
   return {};
 }
 
+void write_header(SocketWriter& writer, FrameHeader header, size_t body_size) {
+  header.body_size = static_cast<uint32_t>(body_size);
+  header.checksum = compute_header_checksum(header);
+  writer.write_bytes(get_object_bytes(header));
+}
+
 }  // namespace
 
 void write_preamble(SocketWriter& writer) {
@@ -55,27 +61,38 @@ Task<Status> read_preamble(SocketReader& reader) {
   co_return Status();
 }
 
-void write_frame(SocketWriter& writer, FrameHeader header, BufferChain body) {
-  header.body_size = static_cast<uint32_t>(get_total_size(body));
-  header.checksum = compute_header_checksum(header);
-  writer.write_bytes(get_object_bytes(header));
-  for (Buffer& piece : body) writer.write_buffer(std::move(piece));
+void write_frame(SocketWriter& writer, FrameHeader header, std::span<const Buffer> body) {
+  write_header(writer, header, get_total_size(body));
+  for (const Buffer& piece : body) writer.write_buffer(piece);
+}
+
+void write_frame(SocketWriter& writer, FrameHeader header, ByteSpan body) {
+  write_header(writer, header, body.size());
+  writer.write_bytes(body);
+}
+
+size_t get_size_to_fill(const SocketReader& reader) {
+  const ByteSpan bytes = reader.get_buffered_bytes();
+  if (bytes.size() < sizeof(FrameHeader)) return sizeof(FrameHeader);
+  const auto header = ByteReader(bytes).read<FrameHeader>();
+  const size_t frame_size = sizeof(FrameHeader) + header.body_size;
+  return bytes.size() < frame_size && validate_header(header).ok() ? frame_size : 0;
+}
+
+Result<Frame> take_frame(SocketReader& reader) {
+  const auto header = ByteReader(reader.get_buffered_bytes()).read<FrameHeader>();
+  VARVE_RETURN_IF_ERROR(validate_header(header));
+  reader.skip(sizeof(FrameHeader));
+  return Frame{header, reader.take(header.body_size)};
 }
 
 Task<Result<Frame>> read_frame(SocketReader& reader) {
-  if (reader.get_buffered_bytes().size() < sizeof(FrameHeader)) {
-    VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(sizeof(FrameHeader)));
-  }
-  const auto header = ByteReader(reader.get_buffered_bytes()).read<FrameHeader>();
-  VARVE_CO_RETURN_IF_ERROR(validate_header(header));
-  reader.skip(sizeof(FrameHeader));
-  if (reader.get_buffered_bytes().size() < header.body_size) {
-    VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(header.body_size));
-  }
-  co_return Frame{header, reader.take(header.body_size)};
+  while (const size_t size = get_size_to_fill(reader))
+    VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(size));
+  co_return take_frame(reader);
 }
 
-Status check_body_size(Method method, const BufferChain& body) {
+Status check_body_size(Method method, std::span<const Buffer> body) {
   const size_t body_size = get_total_size(body);
   if (body_size <= max_rpc_body_size) return {};
   return make_error(StatusCode::kInvalidArgument,

@@ -34,11 +34,17 @@ void write_preamble(SocketWriter& writer);
 Task<Status> read_preamble(SocketReader& reader);
 
 // Fills in header.body_size and header.checksum. body is at most max_rpc_body_size.
-void write_frame(SocketWriter& writer, FrameHeader header, BufferChain body);
+void write_frame(SocketWriter& writer, FrameHeader header, std::span<const Buffer> body);
+void write_frame(SocketWriter& writer, FrameHeader header, ByteSpan body);
+
+// Returns the next argument for reader.fill, or zero once take_frame can be called.
+size_t get_size_to_fill(const SocketReader& reader);
 // Malformed input is kInvalidArgument, after which the stream is unusable.
+Result<Frame> take_frame(SocketReader& reader);
+// Waits for the input of take_frame, and calls it.
 Task<Result<Frame>> read_frame(SocketReader& reader);
 
 // Returns kInvalidArgument if body is too large for a frame.
-Status check_body_size(Method method, const BufferChain& body);
+Status check_body_size(Method method, std::span<const Buffer> body);
 
 }  // namespace varve::rpc

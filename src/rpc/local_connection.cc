@@ -8,25 +8,21 @@ constexpr size_t request_overhead_size = kibibyte;
 
 }  // namespace
 
-std::shared_ptr<LocalConnection::Call> LocalConnection::send_request(Method method,
-                                                                     BufferChain body) {
-  auto call = std::make_shared<Call>();
-  if (*pending_size_ >= max_pending_size_) {
-    call->result = make_error(StatusCode::kUnavailable,
-                              "queue to the local server is full: pending_size={}", *pending_size_);
-    return call;
+Status LocalConnection::send_request(Method method, std::span<const Buffer> body,
+                                     PendingCall& call) {
+  if (pending_->size >= max_pending_size_) {
+    return make_error(StatusCode::kUnavailable,
+                      "queue to the local server is full: pending_size={}", pending_->size);
   }
   const size_t size = get_total_size(body) + request_overhead_size;
-  *pending_size_ += size;
-  server_.deliver_local_request(
-      method, std::move(body),
-      [call, size, pending_size = pending_size_](const Result<BufferChain>& response) {
-        *pending_size -= size;
-        call->result =
-            response.ok() ? Result<Buffer>(concatenate_buffers(*response)) : response.status();
-        call->has_result.notify_all();
-      });
-  return call;
+  pending_->size += size;
+  const uint64_t call_id = pending_->calls.add_call(call, nullptr);
+  server_.deliver_local_request(method, body,
+                                [pending = pending_, size, call_id](Result<Buffer> response) {
+                                  pending->size -= size;
+                                  pending->calls.complete_call(call_id, std::move(response));
+                                });
+  return {};
 }
 
 }  // namespace varve::rpc

@@ -46,9 +46,9 @@ void write_response(SocketWriter& writer, FrameHeader header, Result<BufferChain
   const Status status =
       response.ok() ? check_body_size(header.method, *response) : response.status();
   header.status_code = static_cast<uint16_t>(status.code());
-  if (status.ok()) return write_frame(writer, header, *std::move(response));
+  if (status.ok()) return write_frame(writer, header, *response);
   const std::string message(status.message().substr(0, max_error_message_size));
-  write_frame(writer, header, {Buffer::copy_from(to_bytes(message))});
+  write_frame(writer, header, to_bytes(message));
 }
 
 // Over a slow link, the sender's pings queue behind the body. So its progress is reported by frames
@@ -64,7 +64,7 @@ Task<> watch_body_progress(Socket& socket, const SocketReader& reader, SocketWri
       continue;
     }
     stall_duration = {};
-    write_frame(writer, {.method = ping_method}, {});
+    write_frame(writer, {.method = ping_method}, ByteSpan());
   }
   count_rejected_connection("protocol_error");
   spdlog::warn("closing RPC connection peer={} error=\"a request body stalled for {} s\"",
@@ -80,6 +80,7 @@ struct RpcServer::ResponseRoute {
 
   RpcServer& server;
   std::optional<SocketWriter> writer;
+  PeerIncarnation incarnation;
   std::shared_ptr<ResponseRoute> successor;  // Set once the socket has moved to another loop.
 };
 
@@ -98,7 +99,7 @@ struct RpcServer::Connection {
 
   std::string peer_address;
   PeerIdentity peer;
-  PeerIncarnation incarnation;
+  PeerIncarnation& incarnation = route->incarnation;
   Semaphore request_bytes;
   TaskGroup handlers;
 };
@@ -131,6 +132,13 @@ void RpcServer::register_handler(Method method, Handler handler, PeerRole least_
   const bool is_new =
       registrations_.emplace(method, Registration{std::move(handler), least_role}).second;
   VARVE_CHECK(is_new, "method={:#06x} is already registered", get_value(method));
+}
+
+void RpcServer::register_direct_handler(Method method, DirectHandler handler) {
+  VARVE_CHECK(connection_servers_.empty(), "direct method={:#06x} excludes connection loops",
+              get_value(method));
+  register_handler(method, nullptr);
+  registrations_.at(method).direct_handler = std::move(handler);
 }
 
 Status RpcServer::listen(const std::string& address) {
@@ -228,7 +236,9 @@ Task<Status> RpcServer::receive_requests(Connection& connection) {
     TaskGroup watchdog;
     if (reader.get_buffered_bytes().size() < sizeof(FrameHeader) + body_size)
       watchdog.spawn(watch_body_progress(*connection.socket, reader, *connection.writer));
-    VARVE_CO_ASSIGN_OR_RETURN(Frame request, co_await read_frame(reader));
+    if (const size_t size = get_size_to_fill(reader))
+      VARVE_CO_RETURN_IF_ERROR(co_await reader.fill(size));
+    VARVE_CO_ASSIGN_OR_RETURN(Frame request, take_frame(reader));
     if (request.header.method == identify_method) {
       const Status status = check_cluster_id(options_.cluster_id, to_string_view(request.body));
       write_response(*connection.writer, request.header,
@@ -248,6 +258,12 @@ Task<Status> RpcServer::receive_requests(Connection& connection) {
       continue;
     }
     VARVE_CO_RETURN_IF_ERROR(connection.incarnation.check_is_latest());
+    if (const auto* handler = find_direct_handler(request.header.method, connection.peer.role)) {
+      (*handler)({{&request.body, 1}, tls_ != nullptr},
+                 Responder(connection.route,
+                           {.call_id = request.header.call_id, .method = request.header.method}));
+      continue;
+    }
     connection.handlers.spawn(handle_request(
         connection, std::move(request), std::move(*connection_permit), std::move(*server_permit)));
   }
@@ -332,28 +348,59 @@ Task<> RpcServer::handle_request(Connection& connection, Frame request,
   send_response(*connection.route, request.header, std::move(response));
 }
 
-void RpcServer::deliver_local_request(Method method, BufferChain body,
-                                      ResponseHandler handle_response) {
-  Runtime& caller = Runtime::get_current();
-  Task<> task = handle_local_request(method, std::move(body), caller, std::move(handle_response));
-  if (&caller == &runtime_) return local_handlers_.spawn(std::move(task));
-  runtime_.post(
-      [this, task = std::move(task)]() mutable { local_handlers_.spawn(std::move(task)); });
+void RpcServer::Responder::send_response(const Result<ByteSpan>& response) {
+  if (local_handler_) {
+    return local_handler_(response.ok() ? Result<Buffer>(Buffer::copy_from(*response))
+                                        : response.status());
+  }
+  if (!route_->writer) return;
+  // A replacement may have read this node's data while the handler was still writing.
+  Status status = route_->incarnation.check_is_latest();
+  if (status.ok() && response.ok()) return write_frame(*route_->writer, header_, *response);
+  status.Update(response.status());
+  write_response(*route_->writer, header_, status);
 }
 
-Task<> RpcServer::handle_local_request(Method method, BufferChain body, Runtime& caller,
-                                       ResponseHandler handle_response) {
-  // No handler runs inside its caller, and the requests to other nodes leave first.
-  if (&caller == &runtime_) co_await runtime_.wait_for_next_iteration();
+const RpcServer::DirectHandler* RpcServer::find_direct_handler(Method method, PeerRole role) const {
+  if (role != PeerRole::node) return nullptr;
   const auto entry = registrations_.find(method);
-  Task<Result<BufferChain>> handler =
-      entry != registrations_.end() && entry->second.local_handler
-          ? entry->second.local_handler(std::move(body))
-          : run_handler(method, concatenate_buffers(std::exchange(body, {})), local_peer_);
-  Result<BufferChain> response = co_await handler;
-  if (&caller == &runtime_) co_return handle_response(response);
-  caller.post([handle_response = std::move(handle_response),
-               response = std::move(response)]() mutable { handle_response(response); });
+  const bool is_direct = entry != registrations_.end() && entry->second.direct_handler;
+  return is_direct ? &entry->second.direct_handler : nullptr;
+}
+
+void RpcServer::deliver_local_request(Method method, std::span<const Buffer> body,
+                                      ResponseHandler handle_response) {
+  Runtime& caller = Runtime::get_current();
+  if (&caller == &runtime_)
+    return start_local_request(method, body, true, std::move(handle_response));
+  auto post_response = [&caller,
+                        handler = std::move(handle_response)](Result<Buffer> response) mutable {
+    caller.post([handler = std::move(handler), response = std::move(response)]() mutable {
+      handler(std::move(response));
+    });
+  };
+  runtime_.post([this, method, body = BufferChain(body.begin(), body.end()),
+                 post_response = std::move(post_response)]() mutable {
+    start_local_request(method, std::exchange(body, {}), false, std::move(post_response));
+  });
+}
+
+void RpcServer::start_local_request(Method method, std::span<const Buffer> body,
+                                    bool is_inside_caller, ResponseHandler handle_response) {
+  if (const DirectHandler* handler = find_direct_handler(method, PeerRole::node))
+    return (*handler)({body, true}, Responder(std::move(handle_response)));
+  local_handlers_.spawn(handle_local_request(
+      method, body.size() == 1 ? body.front() : concatenate_buffers({body.begin(), body.end()}),
+      is_inside_caller, std::move(handle_response)));
+}
+
+Task<> RpcServer::handle_local_request(Method method, Buffer body, bool is_inside_caller,
+                                       ResponseHandler handle_response) {
+  // The caller's requests to other nodes leave first.
+  if (is_inside_caller) co_await runtime_.wait_for_next_iteration();
+  const Result<BufferChain> response = co_await run_handler(method, std::move(body), local_peer_);
+  handle_response(response.ok() ? Result<Buffer>(concatenate_buffers(*response))
+                                : response.status());
 }
 
 Task<Result<BufferChain>> RpcServer::run_handler(Method method, Buffer body,

@@ -24,6 +24,13 @@ struct RpcRequest {
   const PeerIdentity& peer;  // Valid until the handler ends.
 };
 
+struct DirectRequest {
+  // One buffer or, from this process, the caller's. The span is valid until the handler returns.
+  std::span<const Buffer> body;
+  // The request has come over TLS or from this process, so the network cannot have changed it.
+  bool is_integrity_protected = false;
+};
+
 struct RpcServerOptions {
   size_t max_connection_count = 16384;
   Duration handshake_timeout = 10s;
@@ -43,10 +50,29 @@ struct RpcServerOptions {
 // RpcServer cancels it, so destroy the RpcServer before the objects that its handlers use.
 // Thread: owned by one event loop.
 class RpcServer {
+  struct ResponseRoute;
+
  public:
   using Handler = std::function<Task<Result<BufferChain>>(RpcRequest)>;
-  using LocalHandler = std::function<Task<Result<BufferChain>>(BufferChain)>;
-  using ResponseHandler = absl::AnyInvocable<void(const Result<BufferChain>&)>;
+  using ResponseHandler = absl::AnyInvocable<void(Result<Buffer>)>;
+
+  // Answers one request of a direct handler, at any later time on the server's loop. It may outlive
+  // the connection and the server.
+  class Responder {
+   public:
+    void send_response(const Result<ByteSpan>& response);
+
+   private:
+    friend class RpcServer;
+    Responder(std::shared_ptr<ResponseRoute> route, FrameHeader header)
+        : route_(std::move(route)), header_(header) {}
+    explicit Responder(ResponseHandler handler) : local_handler_(std::move(handler)) {}
+
+    std::shared_ptr<ResponseRoute> route_;
+    FrameHeader header_;
+    ResponseHandler local_handler_;
+  };
+  using DirectHandler = std::function<void(DirectRequest, Responder)>;
 
   RpcServer(Runtime& runtime, const TlsContext* tls, RpcServerOptions options = {});
   // With connection loops, no loop may be running.
@@ -59,11 +85,10 @@ class RpcServer {
 
   // A node may call every method; an admin those with least_role admin or client.
   void register_handler(Method method, Handler handler, PeerRole least_role = PeerRole::node);
-  // Serves this process's own requests for a registered method, with the caller's buffers, which it
-  // must not change. Without it they are copied into one.
-  void register_local_handler(Method method, LocalHandler handler) {
-    registrations_.at(method).local_handler = std::move(handler);
-  }
+  // For a method that only nodes call. handler runs without a coroutine, where the request has been
+  // received, or inside a caller on the same loop. It must itself bound the requests that it has
+  // not answered. Precondition: there are no connection loops.
+  void register_direct_handler(Method method, DirectHandler handler);
 
   // handler is called as Task<Result<Response>>(Request), with protobuf messages.
   template <typename Request, typename Function>
@@ -83,15 +108,15 @@ class RpcServer {
   std::string get_address() const { return listener_->get_address(); }
   // Runs the handler of method on this server's loop, with the privileges of a node, and then
   // handle_response on the calling loop. Thread: any event loop of this process.
-  void deliver_local_request(Method method, BufferChain body, ResponseHandler handle_response);
+  void deliver_local_request(Method method, std::span<const Buffer> body,
+                             ResponseHandler handle_response);
 
  private:
   struct Registration {
     Handler handler;
     PeerRole least_role;
-    LocalHandler local_handler = {};
+    DirectHandler direct_handler = {};
   };
-  struct ResponseRoute;
   struct Connection;
 
   Task<> accept_connections();
@@ -109,7 +134,11 @@ class RpcServer {
   void update_busy_state();
   Task<> handle_request(Connection& connection, Frame request, Semaphore::Permit connection_permit,
                         Semaphore::Permit server_permit);
-  Task<> handle_local_request(Method method, BufferChain body, Runtime& caller,
+  // Returns null unless method has a direct handler that role may call.
+  const DirectHandler* find_direct_handler(Method method, PeerRole role) const;
+  void start_local_request(Method method, std::span<const Buffer> body, bool is_inside_caller,
+                           ResponseHandler handle_response);
+  Task<> handle_local_request(Method method, Buffer body, bool is_inside_caller,
                               ResponseHandler handle_response);
   Task<Result<BufferChain>> forward_request(Method method, Buffer body, PeerIdentity peer);
   Task<Result<BufferChain>> run_handler(Method method, Buffer body, const PeerIdentity& peer);

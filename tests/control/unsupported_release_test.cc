@@ -19,7 +19,7 @@ Task<Status> refuse_all_requests(std::unique_ptr<Socket> socket) {
   while (true) {
     VARVE_CO_ASSIGN_OR_RETURN(rpc::Frame frame, co_await rpc::read_frame(reader));
     frame.header.status_code = static_cast<int>(StatusCode::kUnimplemented);
-    rpc::write_frame(writer, frame.header, {});
+    rpc::write_frame(writer, frame.header, ByteSpan());
   }
 }
 

@@ -37,8 +37,7 @@ TEST_F(FrameTest, MatchesCommittedBytes) {
   const SocketPair pair = create_socket_pair();
   SocketWriter writer(*pair.client);
   write_preamble(writer);
-  write_frame(writer, {.call_id = 7, .method = Method{0x0201}},
-              {Buffer::copy_from(to_bytes("abc"))});
+  write_frame(writer, {.call_id = 7, .method = Method{0x0201}}, to_bytes("abc"));
   SocketReader reader(*pair.server);
   EXPECT_EQ(to_string_view(run(reader.read(stream_.size())).value()), stream_);
   const Frame frame = parse_stream(stream_).value();

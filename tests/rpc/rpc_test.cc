@@ -19,6 +19,7 @@ constexpr Method echo_method{0x0010};
 constexpr Method slow_method{0x0011};
 constexpr Method failing_method{0x0012};
 constexpr Method oversized_method{0x0013};
+constexpr Method direct_method{0x0014};
 constexpr Duration slow_handler_duration = 20s;
 constexpr const char* address = "server:1";
 
@@ -192,17 +193,76 @@ TEST_F(RpcTest, CallsALocalServerInOrderWithoutTheNetwork) {
   EXPECT_EQ(get_call_status(Method{0x0fff}).code(), StatusCode::kUnimplemented);
 }
 
-TEST_F(RpcTest, PassesTheCallersBuffersToALocalHandlerOnTheSameLoop) {
+TEST_F(RpcTest, PassesTheCallersBuffersToADirectHandlerOnTheSameLoop) {
   RpcServer server(simulator_.get_driver(), nullptr);
-  server.register_local_handler(ping_method, [](BufferChain body) -> Task<Result<BufferChain>> {
-    co_return BufferChain{body.back()};
-  });
-  client_.add_local_server(address, server);
   const BufferChain body{Buffer::copy_from(to_bytes("a")), Buffer::copy_from(to_bytes("b"))};
-  const Result<Buffer> response = simulator_.run(client_.call(address, ping_method, body, 1s));
+  server.register_direct_handler(direct_method,
+                                 [&](DirectRequest request, RpcServer::Responder responder) {
+                                   EXPECT_TRUE(request.is_integrity_protected);
+                                   EXPECT_EQ(request.body.back().data(), body.back().data());
+                                   responder.send_response(to_bytes("c"));
+                                 });
+  client_.add_local_server(address, server);
+  const Result<Buffer> response = simulator_.run(client_.call(address, direct_method, body, 1s));
   ASSERT_OK(response.status());
-  EXPECT_EQ(response->data(), body.back().data());
+  EXPECT_EQ(to_string_view(*response), "c");
 }
+
+// The parameter says whether the server is local, on another loop.
+class DirectCallTest : public RpcTest, public testing::WithParamInterface<bool> {
+ protected:
+  struct RecordedCall final : PendingCall {
+    void handle_response(Result<Buffer> response) override { responses.push_back(response); }
+
+    std::vector<Result<Buffer>> responses;
+  };
+
+  DirectCallTest() {
+    start_server();
+    server_->register_direct_handler(direct_method,
+                                     [this](DirectRequest request, RpcServer::Responder responder) {
+                                       EXPECT_EQ(request.is_integrity_protected, GetParam());
+                                       responders_.push_back(std::move(responder));
+                                     });
+    if (GetParam()) client_.add_local_server(address, *server_);
+  }
+
+  void start_call(PendingCall& call) {
+    EXPECT_OK(simulator_.get_driver().run_in_scope(
+        [&] { return client_.get_peer(address).start_call(direct_method, {}, call); }));
+    simulator_.run_for(100ms);
+  }
+  void send_response(size_t request_index, const Result<ByteSpan>& response) {
+    host_.get_runtime().run_in_scope(
+        [&] { responders_.at(request_index).send_response(response); });
+    simulator_.run_for(100ms);
+  }
+
+  std::vector<RpcServer::Responder> responders_;
+};
+
+TEST_P(DirectCallTest, MatchesResponsesThatAreSentLaterAndInAnyOrder) {
+  std::array<RecordedCall, 2> calls;
+  for (RecordedCall& call : calls) start_call(call);
+  send_response(1, to_bytes("second"));
+  EXPECT_TRUE(calls[0].is_pending());
+  send_response(0, absl::NotFoundError("no such stream"));
+  EXPECT_EQ(calls[0].responses.at(0).status().code(), StatusCode::kNotFound);
+  EXPECT_EQ(to_string_view(calls[1].responses.at(0).value()), "second");
+}
+
+TEST_P(DirectCallTest, AReusedCallDoesNotGetTheResponseOfItsAbandonedRequest) {
+  RecordedCall call;
+  start_call(call);
+  call.abandon();
+  start_call(call);
+  send_response(0, to_bytes("first"));
+  EXPECT_TRUE(call.responses.empty());
+  send_response(1, to_bytes("second"));
+  EXPECT_EQ(to_string_view(call.responses.at(0).value()), "second");
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, DirectCallTest, testing::Bool());
 
 TEST_F(RpcTest, BoundsThePendingRequestsOfALocalServer) {
   start_server();
@@ -323,7 +383,8 @@ TEST_F(RpcTest, StopsReadingFromAClientThatDoesNotReadItsResponses) {
   SocketWriter writer(*socket);
   write_preamble(writer);
   const Buffer body = Buffer::allocate_zeroed(mebibyte);
-  for (int index = 0; index < 50; ++index) write_frame(writer, {.method = echo_method}, {body});
+  for (int index = 0; index < 50; ++index)
+    write_frame(writer, {.method = echo_method}, ByteSpan(body));
   simulator_.run_for(10s);
   EXPECT_LT(received_sizes_.size(), 10);
   EXPECT_OK(get_call_status(ping_method));
