@@ -11,9 +11,15 @@ namespace varve::nbd {
 // How long recent handshakes and pings have taken, which shows the load of both sides.
 class ResponseTime {
  public:
-  // A faster response only halves the estimate, since an overloaded server gives some too.
+  // A faster response only halves the estimate, since an overloaded server gives some too. It grows
+  // only over consecutive round trips, since the responses at the end of a pause show no load.
   void record_response(MonotonicTime start_time, MonotonicTime now) {
-    estimate_ = std::max(now - start_time, get_estimate(now).value_or(Duration::zero()) / 2);
+    const Duration previous_estimate = get_estimate(now).value_or(Duration::zero());
+    if (start_time >= round_time_) {
+      round_time_ = now;
+      max_estimate_ = 4 * previous_estimate + 100ms;
+    }
+    estimate_ = std::max(std::min(now - start_time, max_estimate_), previous_estimate / 2);
     expiry_time_ = now + max_age;
   }
   std::optional<Duration> get_estimate(MonotonicTime now) const {
@@ -24,6 +30,8 @@ class ResponseTime {
   static constexpr Duration max_age = 1min;
 
   Duration estimate_{};
+  Duration max_estimate_{};  // For the requests that began before round_time_.
+  MonotonicTime round_time_ = MonotonicTime::min();
   MonotonicTime expiry_time_ = MonotonicTime::min();
 };
 

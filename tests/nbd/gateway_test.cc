@@ -105,6 +105,23 @@ TEST(GatewayTest, HidesPausedOwnerWhileSecondNodeIsPaused) {
       1s);
 }
 
+// A handshake with the successor lasts for most of its first pause.
+TEST(GatewayTest, HidesPausedOwnerWhileItsSuccessorIsPausedAgain) {
+  for (size_t distance = 1; distance < NbdCluster::node_count; ++distance) {
+    const auto pause_twice = [&](GatewayCluster& cluster) {
+      simulator::Host& host =
+          cluster.get_host((cluster.get_owner_index() + distance) % NbdCluster::node_count);
+      host.pause();
+      cluster.run_for(9s);
+      host.resume();
+      cluster.run_for(500ms);
+      host.pause();
+      cluster.get_owner_host().pause();
+    };
+    EXPECT_OK(run_with_fault(1, pause_twice, 1500ms));
+  }
+}
+
 TEST(GatewayTest, HidesOwnerThatRespondsToPingsWithoutProgress) {
   expect_fault_is_hidden(
       [](GatewayCluster& cluster) {

@@ -19,7 +19,7 @@ Date: 2027-01-10. Commit: 7880456. Status: fixed.
 2. **Unknown servers looked best.** Under overload every server that has been pinged counts as unresponsive, so the search preferred those that it had never asked. Each gateway had 17 connections, which closed after 10 idle seconds and were opened again in the next round.
    A server without a recent response now gets the response time of the others.
 
-**Design.** One measurement, the time that recent handshakes and pings took, scales every timeout by which a gateway concludes that a server or a connection has failed. It rises at once, and halves with each faster response.
+**Design.** One measurement, the time that recent handshakes and pings took, scales every timeout by which a gateway concludes that a server or a connection has failed. It [rose at once](pause-inflates-response-time.md), and halves with each faster response.
 A failure of a node that responded quickly is therefore detected as early as before.
 
 | rejected | why |
