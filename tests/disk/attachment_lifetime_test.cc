@@ -328,8 +328,14 @@ TEST(AttachmentLifetimeTest, DisconnectedWritersOfASharedDiskFenceNobodyAfterCha
 // client_count writers disconnect at once, and change_owner takes the disk from node 0. Then the
 // disk gets as many writers as it takes, so that one stale writer fences the oldest.
 Status write_after_disconnects(size_t client_count, bool is_folded,
-                               const std::function<Status(DiskCluster&)>& change_owner) {
+                               const std::function<Status(DiskCluster&)>& change_owner,
+                               meta::ClusterVersion version = meta::supported_cluster_version) {
   DiskCluster cluster;
+  if (version != meta::supported_cluster_version) {
+    for (size_t index = 0; index < DiskCluster::node_count; ++index) cluster.get_host(index).kill();
+    cluster.set_cluster_version(version);
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+  }
   VARVE_RETURN_IF_ERROR(create_shared_disk(cluster));
   VARVE_ASSIGN_OR_RETURN(TestClient oldest, attach_gateway(cluster, 0, "a"));
   VARVE_RETURN_IF_ERROR(cluster.write_text(oldest, "first", 1));
@@ -360,6 +366,14 @@ TEST(AttachmentLifetimeTest, MoreDisconnectsThanTheRecordCarriesLeaveNoWriterAft
       return cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2}));
     }));
   }
+}
+
+TEST(AttachmentLifetimeTest, ManyDisconnectsLeaveNoWriterAfterAMoveBeforeTheUpgrade) {
+  const auto move_disk = [](DiskCluster& cluster) {
+    return cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2}));
+  };
+  for (const bool is_folded : {false, true})
+    EXPECT_OK(write_after_disconnects(1000, is_folded, move_disk, meta::ClusterVersion::v2));
 }
 
 TEST(AttachmentLifetimeTest, MoreDisconnectsThanTheRecordCarriesLeaveNoWriterAfterATakeover) {

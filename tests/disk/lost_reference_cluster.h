@@ -12,8 +12,9 @@ inline const std::string lost_text(block_size, 'a');
 // The disk "damaged" has an unfolded write whose block went straight to the store.
 class LostReferenceCluster : public DiskCluster {
  public:
-  explicit LostReferenceCluster(meta::ClusterVersion version = meta::supported_cluster_version)
-      : DiskCluster(1, {.max_fold_delay = 1h}, /*cache_bytes=*/0) {
+  explicit LostReferenceCluster(meta::ClusterVersion version = meta::supported_cluster_version,
+                                store::BlockLayout layout = store::BlockLayout::replicas)
+      : DiskCluster(1, {.max_fold_delay = 1h}, /*cache_bytes=*/0, layout) {
     if (version != meta::supported_cluster_version) {
       for (size_t index = 0; index < node_count; ++index) get_host(index).kill();
       set_cluster_version(version);
@@ -21,7 +22,12 @@ class LostReferenceCluster : public DiskCluster {
     }
     for (const char* name : {"damaged", "intact"}) EXPECT_OK(create_disk(name));
     const TestClient client = attach(0, "damaged").value();
-    EXPECT_OK(write_reference(client, lost_text, store_text(client, lost_text)));
+    if (layout == store::BlockLayout::replicas) {
+      EXPECT_OK(write_reference(client, lost_text, store_text(client, lost_text)));
+    } else {  // A fold stores a single block as three copies.
+      EXPECT_OK(write_text(client, lost_text));
+      EXPECT_OK(fold_disk("damaged"));
+    }
     EXPECT_OK(write_text(attach(0, "intact").value(), "text"));
   }
 

@@ -167,6 +167,37 @@ TEST(StoredEntriesTest, TheirBlocksOutlastCollection) {
                            read_stored_entries_after_collection);
 }
 
+TEST(StoredEntriesTest, TheirPayloadStripesOutlastTheOwnerAndCollection) {
+  LostReferenceCluster cluster(meta::supported_cluster_version, store::BlockLayout::stripes);
+  cluster.destroy_copies();
+  const TestClient client = cluster.attach(0, "damaged").value();
+  ASSERT_OK(cluster.write_text(client, "patch"));
+  std::string text(48 * block_size, 0);
+  std::ranges::generate(text, std::mt19937(1));
+  const Buffer reference = cluster.store_text(client, text);
+  // A reference without locators has only its header and the hashes.
+  ASSERT_GT(reference.size(), 49 * sizeof(Hash));
+  ASSERT_OK(cluster.run(cluster.submit_and_wait(client, {.offset = block_size,
+                                                         .length = 48 * block_size,
+                                                         .payload = to_bytes(text),
+                                                         .reference = reference})));
+  ASSERT_OK(cluster.fold_disk("intact"));
+  ASSERT_EQ(cluster.read_damaged_record().stored_entries().last_sequence(), 3);
+  ASSERT_OK(cluster.run(cluster.start_node(0)));
+  ASSERT_OK(cluster.attach(1, "intact"));
+  for (int cycle = 0; cycle < 3; ++cycle) {
+    cluster.run_for(20s);
+    ASSERT_OK(cluster.collect_garbage());
+  }
+  const TestClient reader = cluster.attach(1, "damaged").value();
+  EXPECT_EQ(cluster.read_text(reader, block_size, text.size()).value_or(""), text);
+  ASSERT_OK(cluster.write_text(cluster.attach(1, "intact").value(), lost_text));
+  ASSERT_OK(cluster.fold_disk("intact"));
+  ASSERT_OK(cluster.fold_disk("damaged"));
+  ASSERT_OK(cluster.collect_garbage());
+  EXPECT_OK(cluster.check_contents(1, "damaged", "patch" + lost_text.substr(5) + text));
+}
+
 // The fold that frees the batch of the detachment writes no head for its disk.
 TEST(StoredEntriesTest, DetachmentOfASkippedDiskOutlastsItsOwner) {
   expect_rule_is_necessary("disk.fold_relogs_detachments", "is attached", []() -> Status {
