@@ -33,6 +33,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | Writes slow down before the bound on unfolded data. | `disk.writes_are_paced` | `disk`: `BusyDisksContinueThroughAPauseOfTheFold` | [pacing-writes](decisions/pacing-writes.md) |
 | Recovered entries do not stop a successor's writes. | `disk.takeover_leaves_backlog_space` | `disk`: `TakeoverAtTheBoundStallsNoDiskAndKeepsTheBound` | [pacing-writes](decisions/pacing-writes.md) |
 | A fold takes the stream's own entries beside recovered ones. | `disk.fold_shares_with_recovered_entries` | `disk`: `WritesKeepAShareOfTheFoldAfterATakeover` | [pacing-writes](decisions/pacing-writes.md) |
+| A slow fold is short, so that putting its blocks again stops no writes. | `disk.slow_fold_shortens_cut` | `disk`: `BusyDisksContinueWhileAFoldPutsItsBlocksAgain` | [short-folds-and-spread-backlogs](decisions/short-folds-and-spread-backlogs.md) |
 | An owner stops serving before it releases a disk. | `disk.release_stops_serving_first` | `disk`: `OwnerStopsServingBeforeItReleases` | [disk-server](decisions/disk-server.md) |
 | A fold shrinks until it fits between two collection cycles. | `disk.swept_fold_halves_cut` | `disk`: `FoldShrinksUntilItFitsBetweenTwoCollectionCycles` | [deadlines-on-progress](../store/decisions/deadlines-on-progress.md) |
 | A cycle keeps stored entries and their blocks. | `disk.stored_entries_are_roots` | `disk`: `OutlastCollection` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |

@@ -23,6 +23,16 @@ class DelayedStoreClient : public store::StoreClient {
     block_duration_ = Duration(1s) * block_size / bytes_per_second;
   }
 
+  // The next call of retain takes as long as putting its objects three times, as it does if a
+  // member of their stripes is down.
+  void rewrite_at_next_retention() { rewrites_at_next_retention_ = true; }
+
+  Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override {
+    if (std::exchange(rewrites_at_next_retention_, false))
+      co_await sleep_for(3 * block_duration_ * hashes.size());
+    co_return co_await StoreClient::retain(std::move(hashes), gc_epoch);
+  }
+
   Task<Status> put(std::vector<store::EncodedObject> objects, store::ObjectClass object_class,
                    GcEpoch gc_epoch, Priority priority) override {
     Duration delay = std::exchange(delays_[object_class], {});
@@ -45,6 +55,7 @@ class DelayedStoreClient : public store::StoreClient {
   Duration large_put_delay_{};
   Duration block_duration_{};
   MonotonicTime link_free_time_;
+  bool rewrites_at_next_retention_ = false;
 };
 
 }  // namespace varve::disk

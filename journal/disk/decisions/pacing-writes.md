@@ -54,7 +54,7 @@ No admission rule can remove that. The run on 64 machines was not repeated.
 - The first version made a write wait for the cost of the previous one. A disk with small writes at depth 1 then got one write per large write of its neighbour.
 - It also let a paced disk regain its guarantee, and had a period of 4 s. A low-rate disk then wrote 120 KiB where a test requires 205, and the pause of 8 s still reached the bound: busy disks stalled for 4.7 s, and the quiet one for 1.8 s.
 - Folding a disk's entries ahead of the stream's fold point would free the later batches too. It was not built: the backlog, releases and marking all assume that entries are folded by batch.
-- A takeover does not spread one gateway's disks over several successors. Each would recover the stream again, which delays the quiet disks, and under a common overload they are as full.
+- A takeover [did not spread](short-folds-and-spread-backlogs.md) one gateway's disks over several successors. Each would recover the stream again, which delays the quiet disks, and under a common overload they are as full.
   Different gateways already start at different successors, and the balancer moves disks with their entries off a successor that stays congested.
 
 **Cost.** A burst is slowed from 192 MiB of unstored entries per thread on, where it ran at full speed up to 352 MiB. The same holds for writes while etcd is down.

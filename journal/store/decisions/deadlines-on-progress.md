@@ -18,5 +18,13 @@ This deletes the growing timeout, its lifetime, and the timer that told a pause 
 
 **Rejected.** Counting a node as slow whenever it has a late write: under a load at which most nodes are a little late, a stalled one would never be replaced.
 
-**Cost.** If too many devices stall, a put fails after 60 s instead of 10 s. A guest's large write therefore gives up its put after 15 s, and goes through the log.
-A node of the previous release reports no progress, so during an upgrade a connection whose queue exceeds 5 s fails. The simulator has no bandwidth, and no real slow link was measured.
+**Cost.** If too many devices stall, a put fails after 60 s instead of 10 s. A guest's large write therefore gives up its put after 3 s, and goes through the log.
+A node of the previous release reports no progress, so during an upgrade a connection whose queue exceeds 5 s fails. The simulator has no bandwidth.
+
+**A real link** of 3 Mbit/s for all store ports of five nodes, with TLS and 8 MiB unfolded, ran once per row. **The export that awaited the fold failed in each.**
+
+| build | queue | result |
+|---|---|---|
+| this | 1,000 packets, 4 s | Bodies stalled for 10 s, store ports counted as blocked, and the fold failed. |
+| this | 50 packets | A read of the export timed out after 103 s. Two writes of 2 MiB then took 6 s. |
+| de1f7e8 | 50 packets | The same timeout after 103 s. Those writes took 48 s. |

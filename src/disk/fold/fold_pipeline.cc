@@ -22,6 +22,7 @@ namespace {
 // Disks whose store reads overlap within one fold.
 constexpr size_t max_concurrent_disk_count = 32;
 constexpr Duration retry_delay = 200ms;
+constexpr Duration target_fold_duration = 2s;
 constexpr Duration persistent_failure_duration = 5s;
 constexpr Duration stall_duration = 30s;
 // The status names a stalled fold for stall_duration before the commands that await it fail.
@@ -198,7 +199,11 @@ FoldCut FoldPipeline::select_cut() const {
       blocked_disk_ids.insert(disk_id);
     }
   }
-  const uint64_t max_bytes = std::min(max_cut_bytes_, stream_.admission.get_max_fold_bytes());
+  // Each fold has a fixed cost, which much smaller ones would add to an overload.
+  const ServerContext& context = stream_.context;
+  const uint64_t min_bytes = context.scale_fold_size(context.options.max_unfolded_bytes) / 16;
+  const uint64_t max_bytes = std::min({max_cut_bytes_, stream_.admission.get_max_fold_bytes(),
+                                       std::max(timely_cut_bytes_, min_bytes)});
   if (blocked_disk_ids.empty()) return stream_.backlog.select_cut(max_bytes, {});
 
   const uint64_t batch_share =
@@ -312,7 +317,9 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
     record_skipped_entries(cut);
     stream_.backlog.drop_folded(cut);
     select_threshold(has_unserved_request() ? 0 : cut.bytes);
-    fold_duration.Observe((stream_.context.runtime.get_monotonic_time() - start_time) / 1.0s);
+    const Duration duration = stream_.context.runtime.get_monotonic_time() - start_time;
+    fold_duration.Observe(duration / 1.0s);
+    record_fold_duration(duration);
   }
   if (!takes_entries) co_return Status();
   served_request_count_ = request_count;
@@ -329,6 +336,19 @@ Status FoldPipeline::check_read_result(OwnedDisk& disk, const Status& status) co
   const bool is_missing =
       absl::IsNotFound(status) || (absl::IsUnavailable(status) && is_persistent);
   return is_missing ? record_fold_failure(disk, status) : status;
+}
+
+// A fold that meets both a collection cycle and the failure of a store node must put its blocks
+// again, as three copies. It frees no backlog space meanwhile, so slow folds are kept short.
+void FoldPipeline::record_fold_duration(Duration duration) {
+  if (!is_rule_enforced("disk.slow_fold_shortens_cut")) return;
+  // A smaller cut shortens only the time until the last block was stored.
+  const Duration fixed_duration =
+      std::min(duration, stream_.context.runtime.get_monotonic_time() - *progress_time_);
+  const Duration put_duration = duration - fixed_duration;
+  const Duration target = std::max(target_fold_duration, 4 * fixed_duration);
+  const uint64_t bytes = last_cut_bytes_ * (target / 1ms) / (1 + put_duration / 1ms);
+  timely_cut_bytes_ = put_duration > target ? bytes : std::max(timely_cut_bytes_, bytes);
 }
 
 // Streams whose load begins together, or that fold together for a collection cycle, would keep

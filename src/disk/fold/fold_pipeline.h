@@ -60,6 +60,7 @@ class FoldPipeline {
                              BatchNumber last_batch);
   // Returns status, the result of reading the objects that disk needs, or an error that names disk.
   Status check_read_result(OwnedDisk& disk, const Status& status) const;
+  void record_fold_duration(Duration duration);
   void select_threshold(uint64_t folded_bytes);
   Priority get_priority() const;
   BlockUploader::Options get_uploader_options();
@@ -68,7 +69,8 @@ class FoldPipeline {
   LayerMerger merger_;
   UploadWindow upload_window_;
   uint64_t threshold_bytes_ = 0;
-  uint64_t max_cut_bytes_ = UINT64_MAX;  // Lower while folds do not fit between two cycles.
+  uint64_t max_cut_bytes_ = UINT64_MAX;     // Lower while folds do not fit between two cycles.
+  uint64_t timely_cut_bytes_ = UINT64_MAX;  // What a fold stores within target_fold_duration.
   uint64_t last_cut_bytes_ = 0;
   MonotonicTime last_fold_time_;
   BatchNumber requested_batch_{};

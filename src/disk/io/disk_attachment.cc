@@ -21,7 +21,7 @@ constexpr size_t max_allocation_patch_count = 4096;
 constexpr size_t max_patches_per_block = 8;
 constexpr Duration put_timeout_without_etcd = 1s;
 // The write then goes through the log, instead of waiting for stalled devices.
-constexpr Duration put_timeout = 15s;
+constexpr Duration put_timeout = 3s;
 constexpr Duration put_backoff = 10s;
 
 Status make_fenced_error(const OwnedDisk& disk) {

@@ -5,6 +5,7 @@
 #include "base/metrics.h"
 #include "base/safety_rule.h"
 #include "disk/fold/stored_entries.h"
+#include "disk/protocol/owner_protocol.h"
 #include "disk/state/attachment_rules.h"
 #include "runtime/combinators.h"
 
@@ -59,10 +60,12 @@ Task<Status> adopt_stored_entries(store::ObjectStore& store, OwnedDisk& disk) {
 
 }  // namespace
 
-Task<Status> DiskAcquirer::acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record) {
+Task<Result<NodeId>> DiskAcquirer::acquire_disk(std::shared_ptr<OwnedStream> stream,
+                                                VersionedDisk record, bool may_decline) {
   const auto [acquisition, is_new] = acquisitions_.try_emplace(DiskId{record.value.id()});
-  const Future<Status> result = acquisition->second;
-  if (is_new) tasks_.spawn(run_acquisition(std::move(stream), std::move(record), result));
+  const Future<Result<NodeId>> result = acquisition->second;
+  if (is_new)
+    tasks_.spawn(run_acquisition(std::move(stream), std::move(record), may_decline, result));
   return result.wait_for_value();
 }
 
@@ -115,15 +118,41 @@ Task<Result<std::unique_ptr<history::DiskHistory>>> DiskAcquirer::open_history(D
 }
 
 Task<> DiskAcquirer::run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
-                                     Future<Status> result) {
+                                     bool may_decline, Future<Result<NodeId>> result) {
   const DiskId disk_id{record.value.id()};
-  const Status status = co_await load_and_acquire(std::move(stream), std::move(record));
+  const Result<NodeId> node_id =
+      co_await load_and_acquire(std::move(stream), std::move(record), may_decline);
   acquisitions_.erase(disk_id);
-  result.set_value(status);
+  result.set_value(node_id);
 }
 
-Task<Status> DiskAcquirer::load_and_acquire(std::shared_ptr<OwnedStream> stream,
-                                            VersionedDisk record) {
+// One gateway's disks all come to one successor, whose folds would have to store their backlogs
+// beside its own. Every node selects the same successor for a disk.
+Task<NodeId> DiskAcquirer::select_successor(const OwnedDisk& disk, StreamId failed_stream_id) {
+  uint64_t bytes = 0;
+  for (const UnfoldedEntry& entry : disk.unfolded.get_entries())
+    bytes += Backlog::compute_entry_bytes(entry.header);
+  if (bytes < context_.options.fold_threshold_bytes / 2 ||
+      std::exchange(declined_disks_[disk.get_id()], failed_stream_id) == failed_stream_id) {
+    co_return context_.node_id;
+  }
+  const auto failed_stream = co_await read_record<log::StreamRecord>(
+      context_.meta, log::get_stream_key(failed_stream_id), ReadMode::hint);
+  if (!failed_stream.ok()) co_return context_.node_id;
+  const std::vector<NodeId> successors =
+      list_successors(context_, NodeId{failed_stream->value.node_id()});
+  if (successors.empty()) co_return context_.node_id;
+  const NodeId node_id = successors[get_value(disk.get_id()) % successors.size()];
+  if (node_id == context_.node_id) co_return node_id;
+  const Result<ProbeResponse> response = co_await call_server_node<ProbeResponse>(
+      context_, node_id, probe_method, ProbeRequest(), context_.options.owner_timeout);
+  co_return response.ok() ? node_id : context_.node_id;
+}
+
+Task<Result<NodeId>> DiskAcquirer::load_and_acquire(std::shared_ptr<OwnedStream> stream,
+                                                    VersionedDisk record, bool may_decline) {
+  const StreamId failed_stream_id{record.value.is_handed_over() ? 0
+                                                                : record.value.owner_stream_id()};
   VARVE_CO_ASSIGN_OR_RETURN(record.value, co_await holds_.resolve_hold(std::move(record.value)));
   // An older release records no detachment. It releases a disk only when no gateway resumes it.
   const bool is_untracked = record.value.first_tracked_epoch() == 0;
@@ -133,16 +162,19 @@ Task<Status> DiskAcquirer::load_and_acquire(std::shared_ptr<OwnedStream> stream,
   if (record.value.attachment_key() == 0)
     record.value.set_attachment_key(stream->get_state().writer->derive_secret(record.value.id()));
   const Result<std::shared_ptr<OwnedDisk>> disk = co_await load_disk(std::move(record));
-  Status status = disk.status();
-  if (disk.ok()) {
-    if (is_untracked) (*disk)->attachments.detach_unnumbered_writers();
-    (*disk)->record.value.set_owner_stream_id(get_value(stream->get_id()));
-    status = co_await stream->acquire_disk(*disk);
-  } else if (absl::IsNotFound(status)) {
-    // The streams and objects that a superseded record names may be gone.
-    status = make_error(StatusCode::kAborted, "cannot load the disk: {}", status);
+  // The streams and objects that a superseded record names may be gone.
+  if (absl::IsNotFound(disk.status()))
+    co_return make_error(StatusCode::kAborted, "cannot load the disk: {}", disk.status());
+  VARVE_CO_RETURN_IF_ERROR(disk.status());
+  if (may_decline && failed_stream_id != StreamId{}) {
+    const NodeId node_id = co_await select_successor(**disk, failed_stream_id);
+    if (node_id != context_.node_id) co_return node_id;
   }
-  co_return status;
+  declined_disks_.erase((*disk)->get_id());
+  if (is_untracked) (*disk)->attachments.detach_unnumbered_writers();
+  (*disk)->record.value.set_owner_stream_id(get_value(stream->get_id()));
+  VARVE_CO_RETURN_IF_ERROR(co_await stream->acquire_disk(*disk));
+  co_return context_.node_id;
 }
 
 Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk record) {

@@ -13,7 +13,10 @@ class DiskAcquirer {
   DiskAcquirer(ServerContext& context, HoldResolver& holds) : context_(context), holds_(holds) {}
 
   // Joins the acquisition of the same disk if one is running. kAborted means that record is stale.
-  Task<Status> acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
+  // If may_decline, a failed owner's disk with a large backlog can be left to another successor.
+  // Returns the node that has acquired the disk, or that should.
+  Task<Result<NodeId>> acquire_disk(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
+                                    bool may_decline);
   // Loads the history that a takeover will need, unless the owner folds again.
   void prefetch_history(const DiskRecord& record, const log::StreamRecord& owner);
   bool is_recovering(StreamId stream_id) const { return recoveries_.contains({stream_id}); }
@@ -45,8 +48,10 @@ class DiskAcquirer {
   using Recovery = Future<Result<std::shared_ptr<const FencedOwner>>>;
 
   Task<> run_acquisition(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
-                         Future<Status> result);
-  Task<Status> load_and_acquire(std::shared_ptr<OwnedStream> stream, VersionedDisk record);
+                         bool may_decline, Future<Result<NodeId>> result);
+  Task<Result<NodeId>> load_and_acquire(std::shared_ptr<OwnedStream> stream, VersionedDisk record,
+                                        bool may_decline);
+  Task<NodeId> select_successor(const OwnedDisk& disk, StreamId failed_stream_id);
   // Loads the disk's head and its unfolded entries, and derives its next record.
   Task<Result<std::shared_ptr<OwnedDisk>>> load_disk(VersionedDisk record);
   // Returns whether the stream has any entry that disk lacked.
@@ -72,7 +77,9 @@ class DiskAcquirer {
 
   ServerContext& context_;
   HoldResolver& holds_;
-  std::map<DiskId, Future<Status>> acquisitions_;
+  std::map<DiskId, Future<Result<NodeId>>> acquisitions_;
+  // A disk is declined once, since the other successor may be unable to acquire it.
+  std::map<DiskId, StreamId> declined_disks_;
   std::map<DiskId, std::shared_ptr<Prefetch>> prefetches_;
   std::map<EntrySource, Recovery> recoveries_;
   std::map<StreamId, FailedRecovery> failures_;

@@ -122,7 +122,10 @@ Task<Result<DiskLocation>> DiskLocator::acquire_disk(const LocateRequest& reques
       !record.value.is_handed_over()) {
     co_return absl::AbortedError("the disk is being acquired or released");
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await acquirer_.acquire_disk(stream, std::move(record)));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const NodeId node_id,
+      co_await acquirer_.acquire_disk(stream, std::move(record), request.is_resumption));
+  if (node_id != context_.node_id) co_return co_await describe_remote_owner(node_id);
   context_.thread_assignment.report_disk_count(context_.thread_index,
                                                stream->get_state().disks.size());
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(disk_id);

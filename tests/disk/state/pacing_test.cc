@@ -1,5 +1,8 @@
+#include <absl/strings/numbers.h>
+
 #include "disk/delayed_store_client.h"
 #include "disk/disk_cluster.h"
+#include "meta/gc_epoch.h"
 
 namespace varve::disk {
 namespace {
@@ -217,6 +220,59 @@ TEST(PacingTest, WritesKeepAShareOfTheFoldAfterATakeover) {
     return {};
   };
   expect_rule_is_necessary("disk.fold_shares_with_recovered_entries", "writes fell", run_scenario);
+}
+
+TEST(PacingTest, BusyDisksContinueWhileAFoldPutsItsBlocksAgain) {
+  expect_rule_is_necessary("disk.slow_fold_shortens_cut", "busy disk. stalled", []() -> Status {
+    OverloadedCluster cluster;
+    VARVE_RETURN_IF_ERROR(fail_over_at_bound(cluster));
+    cluster.get_slow_store(1).rewrite_at_next_retention();
+    cluster.get_etcd().put(meta::gc_epoch_key, "");
+    cluster.run_for(30s);
+    return cluster.check_stalls();
+  });
+}
+
+// Node 0 fails with 3 MiB unfolded on each of eight disks, and with one write on a ninth.
+TEST(PacingTest, LargeBacklogsOfOneGatewaySpreadOverTheSuccessors) {
+  OverloadedCluster cluster;
+  cluster.get_slow_store(0).delay_next_put(store::ObjectClass::metadata, 1h);
+  const std::string text(32 * block_size, 't');
+  std::vector<exports::AttachRequest> resumptions;
+  for (const uint64_t write_count : {1, 24, 24, 24, 24, 24, 24, 24, 24}) {
+    const std::string name = fmt::format("disk{}", resumptions.size());
+    ASSERT_OK(cluster.create_disk(name));
+    const TestClient client =
+        cluster.attach(0, {.export_name = name, .is_resumable = true}).value();
+    for (uint64_t number = 1; number <= write_count; ++number)
+      ASSERT_OK(cluster.write_text(client, text, number));
+    const exports::ExportInfo& info = client.get_attachment().get_info();
+    resumptions.push_back({.export_name = info.canonical_name,
+                           .is_resumable = true,
+                           .resumed_disk_id = info.disk_id,
+                           .resumed_session_id = info.session_id,
+                           .resumption_secret = info.resumption_secret});
+  }
+  cluster.get_host(0).kill();
+  ASSERT_OK(cluster.attach(1, resumptions.front()));
+  std::set<size_t> owner_indexes;
+  bool has_repeated_resumption = false;
+  for (const exports::AttachRequest& resumption : std::span(resumptions).subspan(1)) {
+    Result<TestClient> client = cluster.attach(1, resumption);
+    // A gateway that the other successor fails returns to the first.
+    if (!client.ok() && !std::exchange(has_repeated_resumption, true)) {
+      client = cluster.attach(1, resumption);
+    } else if (size_t node_id = 0; !client.ok()) {
+      ASSERT_TRUE(absl::SimpleAtoi(client.status().message().substr(5, 1), &node_id))
+          << client.status();
+      client = cluster.attach(node_id - 1, resumption);
+    }
+    ASSERT_OK(client);
+    EXPECT_EQ(cluster.read_text(*client, 0, text.size()).value_or(""), text);
+    owner_indexes.insert(client->node_index);
+  }
+  EXPECT_TRUE(has_repeated_resumption);
+  EXPECT_GT(owner_indexes.size(), 1);
 }
 
 // The balancer moves no disk onto a thread that lags.
