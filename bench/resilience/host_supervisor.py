@@ -1,7 +1,6 @@
 """Runs one host's node and etcd member, and applies that host's part of a fault schedule."""
 
 import json
-import os
 import re
 import shutil
 import signal
@@ -12,7 +11,8 @@ from pathlib import Path
 
 from comparison.system import run_command
 from resilience.fault_injector import are_threads_stopped
-from resilience.fault_schedule import ETCD_MEMBER_COUNT, Fault
+from resilience.fault_schedule import ETCD_MEMBER_COUNT, Run
+from resilience.host_network import HostNetwork
 from resilience.secured_cluster import ETCD_COMMAND
 
 POLL_SECONDS = 0.02
@@ -88,10 +88,11 @@ class HostSupervisor:
     the snapshots are in work_directory, which a power loss must not affect."""
 
     def __init__(self, binary: Path, cluster_directory: Path, node_id: int, data_directory: Path,
-                 work_directory: Path, log_directory: Path, faults: list[Fault],
-                 delay_seconds: float) -> None:
+                 work_directory: Path, log_directory: Path, run: Run, delay_seconds: float,
+                 command_prefix: list[str]) -> None:
         self._node_id = node_id
-        self._faults = [fault for fault in faults if node_id in fault.node_ids]
+        self._faults = [fault for fault in run.faults if node_id in fault.node_ids]
+        self._network = HostNetwork(command_prefix, run.hosts, node_id, run.base_port, run.scale)
         self._data_directory = data_directory
         self._node_directory = data_directory / "node"
         self._snapshot_directory = work_directory / "snapshot"
@@ -106,11 +107,12 @@ class HostSupervisor:
                 "start_time": time.monotonic() + delay_seconds, "applied_count": 0,
                 "clock_offset": 0, "unexpected_exit_count": 0}))
         self._state = json.loads(self._state_path.read_text())
-        self._members = {"node": Member([str(binary.resolve()), "node", "run", "--cluster", "."],
-                                        work_directory / "node",
+        node_command = [*command_prefix, str(binary.resolve()), "node", "run", "--cluster", "."]
+        self._members = {"node": Member(node_command, work_directory / "node",
                                         log_directory / f"node-{node_id}.log")}
         if node_id <= ETCD_MEMBER_COUNT:
-            self._members["etcd"] = Member(ETCD_COMMAND, work_directory / "etcd",
+            self._members["etcd"] = Member([*command_prefix, *ETCD_COMMAND],
+                                           work_directory / "etcd",
                                            log_directory / f"etcd-{node_id}.log")
 
     def _install_bundles(self, cluster_directory: Path, work_directory: Path) -> None:
@@ -134,6 +136,7 @@ class HostSupervisor:
         finally:
             for member in self._members.values():
                 member.kill()
+            self._network.set_faults(set())
         return bool(self._state["unexpected_exit_count"] == 0)
 
     def _get_seconds(self) -> float:
@@ -167,8 +170,9 @@ class HostSupervisor:
             self._change_files(fault.kind)
             self._log_event(str(fault))
             self._update_state("applied_count", self._state["applied_count"] + 1)
-        active_faults = [fault for fault in started_faults
-                         if seconds < fault.start_seconds + fault.duration_seconds]
+        active_faults = [fault for fault in started_faults if seconds < fault.get_end_seconds()]
+        self._network.set_faults(
+            {fault.kind for fault in active_faults if fault.target == "network"})
         for name, member in self._members.items():
             kinds = {fault.kind for fault in active_faults if fault.target == name}
             if kinds - {"pause"}:
@@ -196,4 +200,4 @@ class HostSupervisor:
             if kind == "wipe":
                 shutil.rmtree(self._snapshot_directory, ignore_errors=True)
             mirror_directory(self._snapshot_directory, self._node_directory)
-            os.sync()
+            run_command("sync", "--file-system", self._node_directory)

@@ -2,7 +2,9 @@
 
 import json
 import math
+import os
 import random
+import shutil
 import signal
 import threading
 import time
@@ -15,15 +17,23 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from resilience.cluster import Cluster
+from resilience.cluster import MEBIBYTE, Cluster, run_gateway
 from resilience.fault_run import check_copy_counts, check_histories
-from resilience.fault_schedule import DURATION_SECONDS, NODE_COUNT, Fault
+from resilience.fault_schedule import DURATION_SECONDS, Fault, Run, list_allowed_waits
 from resilience.gateway_restarts import RestartedGateway
 from resilience.log_archive import LogArchive
+from resilience.planted_violations import read_disk_names, read_records
+from resilience.stalls import Outage, list_stalls, merge_intervals
 
 RETENTION_SECONDS = 40
 DRAIN_INTERVAL_SECONDS = 90
 SAMPLE_INTERVAL_SECONDS = 5
+# Of a disk behind a running gateway, outside the waits that the schedule allows.
+MAX_STALL_SECONDS = 5
+MIN_LISTED_STALL_SECONDS = 2
+# Writes of 64 KiB per second, at a scale of 1.
+BURST_RATE = 3200
+FILLED_FRACTION = 0.6
 
 
 class Load(NamedTuple):
@@ -49,21 +59,26 @@ LOADS = {
 }
 
 
-class ScheduledLoad:
-    """scale multiplies the rates and the numbers of disks."""
+def is_behind_gateway(load_name: str) -> bool:
+    return load_name == "burst" or LOADS[load_name].uses_gateway
 
-    def __init__(self, cluster: Cluster, seed: int, scale: float, faults: list[Fault],
-                 log_directory: Path, delay_seconds: float) -> None:
-        self._cluster, self._seed, self._scale, self._faults = cluster, seed, scale, faults
+
+class ScheduledLoad:
+    def __init__(self, cluster: Cluster, run: Run, log_directory: Path,
+                 delay_seconds: float) -> None:
+        self._cluster, self._faults, self._node_count = cluster, run.faults, len(run.hosts)
+        self._seed, self._scale = run.seed, run.scale
         self._log_directory = log_directory
         self._start_time = time.time() + delay_seconds
+        self._monotonic_start_seconds = time.monotonic() + delay_seconds
+        self._gateway_outages: list[Outage] = []
         self._stop_event = threading.Event()
         self._counts: Counter[str] = Counter()
         self._samples: list[dict[str, Any]] = []
-        self._generator = random.Random(seed)
+        self._generator = random.Random(run.seed)
         self._disk_names = {
-            name: [f"bench-{seed + index}-{'image0-' * ('fleet' in load.options)}{disk_index}"
-                   for disk_index in range(math.ceil(load.disk_count * scale))]
+            name: [f"bench-{run.seed + index}-{'image0-' * ('fleet' in load.options)}{disk_index}"
+                   for disk_index in range(math.ceil(load.disk_count * run.scale))]
             for index, (name, load) in enumerate(LOADS.items())}
         self._archive = LogArchive(cluster, self._disk_names["uniform"])
 
@@ -74,24 +89,52 @@ class ScheduledLoad:
             time.sleep(0.5)
         reports = self._run_loads()
         print(dict(self._counts))
-        for key in ("stored_bytes", "max_node_bytes"):
+        for key in ("stored_bytes", "max_node_bytes", "unfolded_bytes"):
             peak = max(self._samples, key=lambda sample: int(sample[key]))
             print(f"peak {key}={peak[key]} at seconds={peak['seconds']}")
         verdicts = []
         for name, report in reports.items():
             # A gateway hides every fault from its clients.
             verdicts.append(not report["failed_disks"]
-                            and not (LOADS[name].uses_gateway and report["reconnects"]))
+                            and not (is_behind_gateway(name) and report["reconnects"]))
             print(f"{'pass' if verdicts[-1] else 'FAIL'}  load {name}: " + " ".join(
                 f"{key}={report[key]}" for key in ("longest_stall_ms", "reconnects",
                                                    "failed_disks")), flush=True)
+        verdicts += [self._check_stalls(name) for name in reports if is_behind_gateway(name)]
         self._archive.decide_writes(self._cluster.directory / "uniform.history")
         with ThreadPoolExecutor(1) as pool:
-            histories = pool.submit(check_histories, self._cluster, list(LOADS))
+            histories = pool.submit(check_histories, self._cluster, list(reports))
             return all([check_copy_counts(self._cluster), histories.result(), *verdicts])
+
+    def _check_stalls(self, name: str) -> bool:
+        def format_seconds(time_ns: int) -> str:
+            return f"{time_ns / 1e9 - self._monotonic_start_seconds:.1f}"
+
+        start_seconds = self._monotonic_start_seconds
+        outages = merge_intervals(self._gateway_outages + [
+            (round(1e9 * (start_seconds + start)), round(1e9 * (start_seconds + end)))
+            for start, end in list_allowed_waits(self._faults)])
+        path = self._cluster.directory / f"{name}.history"
+        stalls = list_stalls(read_records(path), outages, MIN_LISTED_STALL_SECONDS)
+        disk_names = read_disk_names(path)
+        with (self._log_directory / "stalls.log").open("a") as stall_file:
+            for stall in stalls:
+                print(f"start_seconds={format_seconds(stall.start_time)} "
+                      f"end_seconds={format_seconds(stall.end_time)} "
+                      f"counted_seconds={stall.seconds_without_outage:.1f} load={name} "
+                      f"disk={disk_names[stall.disk_index]}", file=stall_file)
+        seconds = max((stall.seconds_without_outage for stall in stalls), default=0)
+        has_passed = seconds <= MAX_STALL_SECONDS
+        if not has_passed:
+            shutil.copy(path, self._log_directory)
+        print(f"{'pass' if has_passed else 'FAIL'}  stall of {name}: {seconds:.1f} s outside the "
+              f"allowed waits (limit {MAX_STALL_SECONDS})", flush=True)
+        return has_passed
 
     def _run_loads(self) -> dict[str, Any]:
         start_text = datetime.fromtimestamp(self._start_time, timezone.utc).isoformat()
+        allowed_seconds = sum(end - start for start, end in list_allowed_waits(self._faults))
+        print(f"start_time={start_text} allowed_wait_seconds={allowed_seconds:.0f}", flush=True)
         with ExitStack() as stack:
             gateway = stack.enter_context(RestartedGateway(self._cluster))
             log_file = stack.enter_context((self._log_directory / "loads.log").open("ab"))
@@ -106,7 +149,7 @@ class ScheduledLoad:
                     "--drain-timeout", "0s", "--interval", "1m",
                     "--history", self._cluster.directory / f"{name}.history", stderr=log_file))
                 stack.callback(processes[name].kill)
-            pool = stack.enter_context(ThreadPoolExecutor(8))
+            pool = stack.enter_context(ThreadPoolExecutor(10))
             stack.callback(self._stop_event.set)
             self._wait_until(-2)
             self._stop_expiry(keeps_history=True)
@@ -116,10 +159,14 @@ class ScheduledLoad:
                 (SAMPLE_INTERVAL_SECONDS, self._sample_status)]]
             futures.append(pool.submit(self._kill_gateway, gateway))
             futures.append(pool.submit(self._archive.follow_logs, self._stop_event))
+            load_faults = {fault.kind: fault for fault in self._faults if fault.target == "load"}
+            futures.append(pool.submit(self._fill_cluster, load_faults["fill"]))
+            burst = pool.submit(self._run_burst, load_faults["burst"])
             self._wait_until(DURATION_SECONDS - RETENTION_SECONDS)
             self._stop_expiry(keeps_history=False)
             reports = {name: json.loads(process.communicate()[0])
                        for name, process in processes.items()}
+            reports["burst"] = burst.result()
             self._stop_event.set()
             for future in futures:
                 future.result()
@@ -153,10 +200,11 @@ class ScheduledLoad:
 
     def _move_disk(self) -> None:
         name = self._generator.choice(sum(self._disk_names.values(), []))
-        self._try_command("disk", "move", name, "--to", self._generator.randint(1, NODE_COUNT))
+        node_id = self._generator.randint(1, self._node_count)
+        self._try_command("disk", "move", name, "--to", node_id)
 
     def _drain_node(self) -> None:
-        node_id = self._generator.randint(1, NODE_COUNT)
+        node_id = self._generator.randint(1, self._node_count)
         self._try_command("node", "drain", node_id)
         time.sleep(self._generator.uniform(1, 9))
         self._cluster.retry_varve("node", "drain", node_id, "--cancel")
@@ -164,7 +212,53 @@ class ScheduledLoad:
     def _kill_gateway(self, gateway: RestartedGateway) -> None:
         for fault in self._faults:
             if fault.target == "gateway" and self._wait_until(fault.start_seconds):
+                kill_time = time.monotonic_ns()
                 gateway.restart_process(signal.SIGKILL)
+                self._gateway_outages.append((kill_time, time.monotonic_ns()))
+
+    def _run_burst(self, fault: Fault) -> Any:
+        """Returns the report of a load whose disks begin on the fault's node."""
+        seed = self._seed + len(LOADS)
+        socket_path = self._cluster.directory / "burst.sock"
+        self._wait_until(0)
+        with ((self._log_directory / "burst-gateway.log").open("ab") as log_file,
+              run_gateway(self._cluster, log_file, socket_path, "--prefer-node",
+                          fault.node_ids[0])):
+            return self._cluster.run_bench_at(
+                self._start_time + fault.start_seconds, "--disks", 2, "--disk-size", "32M",
+                "--request-size", "64K", "--queue-depth", 16, "--rate", BURST_RATE * self._scale,
+                "--seed", seed, "--threads", 1, "--connect", socket_path, "--request-timeout", "2m",
+                "--duration", f"{fault.duration_seconds}s", "--drain-timeout", "0s",
+                "--history", self._cluster.directory / "burst.history")
+
+    def _fill_cluster(self, fault: Fault) -> None:
+        """Adds images until the stored bytes reach FILLED_FRACTION of the capacity."""
+        names: list[str] = []
+        path = self._cluster.directory / "filler.raw"
+        self._wait_until(fault.start_seconds)
+        while time.time() < self._start_time + fault.get_end_seconds():
+            status = json.loads(self._cluster.try_varve("cluster", "status").stdout)
+            nodes = [node for node in status.get("nodes", []) if node["stored_bytes"]]
+            if len(nodes) < self._node_count - 1:
+                time.sleep(1)
+                continue
+            missing_bytes = sum(FILLED_FRACTION * node["capacity_bytes"] - node["stored_bytes"]
+                                for node in nodes)
+            if missing_bytes <= 0:
+                print(f"filled at seconds={time.time() - self._start_time:.0f}", flush=True)
+                break
+            # The store needs up to three times the size.
+            size_mebibytes = min(max(round(missing_bytes / 3 / MEBIBYTE), 16), 1024)
+            path.write_bytes(os.urandom(size_mebibytes * MEBIBYTE))
+            names.append(f"filler-{len(names)}")
+            self._try_command("image", "import", path, names[-1])
+        self._wait_until(fault.get_end_seconds())
+        for name in names:
+            while not self._stop_event.is_set() and (
+                    result := self._cluster.try_varve("image", "delete", name)).returncode != 0:
+                if "not_found" in result.stderr:
+                    break
+                time.sleep(1)
 
     def _sample_status(self) -> None:
         status = json.loads(self._cluster.try_varve("cluster", "status").stdout)

@@ -10,27 +10,28 @@ import tempfile
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from resilience.cluster import DEFAULT_BINARY, Cluster
-from resilience.fault_schedule import (ETCD_MEMBER_COUNT, NODE_COUNT, Fault, create_schedule,
+from resilience.fault_schedule import (ETCD_MEMBER_COUNT, Fault, Run, create_schedule,
                                        emulate_machine_faults)
+from resilience.host_network import create_host_namespaces
 from resilience.host_supervisor import HostSupervisor
 from resilience.scheduled_load import RETENTION_SECONDS, ScheduledLoad
 from resilience.secured_cluster import ETCD_PORT_OFFSET, PORTS_PER_MEMBER
 
-# What the log and etcd leave to the store on a device of 8 GiB.
-STORE_CAPACITY_MEBIBYTES = 7 * 1024
+# Of the cluster: what the log and etcd leave to the store on seven devices of 8 GiB.
+STORE_CAPACITY_MEBIBYTES = 7 * 7 * 1024
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(
-        description="Runs eight recorded loads for 720 s on seven small nodes, under a seeded "
-        "schedule of overlapping faults. No write may fail, and every history must be right.")
+        description="Runs eight recorded loads for 720 s on small nodes, under a seeded schedule "
+        "of overlapping faults. No write may fail, every history must be right, and no disk behind "
+        "a gateway may stall for over 5 s while the cluster has its quorums.")
     commands = parser.add_subparsers(required=True)
     parsers = {}
     for name, function, description in [
-            ("local", run_locally, "do everything on this host"),
+            ("local", run_locally, "do everything on this host, in network namespaces; needs root"),
             ("prepare", prepare_run, "write the cluster's configuration and the schedule"),
             ("serve", serve_node, "run one server's processes and faults, until SIGTERM"),
             ("load", run_client, "run the loads, and check the results")]:
@@ -46,7 +47,9 @@ def parse_arguments() -> argparse.Namespace:
         parsers[name].add_argument("--base-port", type=int, default=11000)
         parsers[name].add_argument("--erasure-coding", action=argparse.BooleanOptionalAction,
                                    default=True, help="store blocks in stripes")
-    parsers["prepare"].add_argument("--hosts", nargs=NODE_COUNT, required=True)
+    parsers["local"].add_argument("--nodes", type=int, default=7, metavar="COUNT",
+                                  choices=range(ETCD_MEMBER_COUNT, 33), help="from 5 to 32")
+    parsers["prepare"].add_argument("--hosts", nargs="+", required=True, help="five or more")
     parsers["serve"].add_argument("--node-id", type=int, required=True)
     parsers["serve"].add_argument("--data-directory", type=Path, required=True,
                                   help="on a device of 8 GiB")
@@ -62,7 +65,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def write_run(arguments: argparse.Namespace, directory: Path, hosts: list[str], node_options: str,
               faults: list[Fault]) -> None:
-    ports = [arguments.base_port + PORTS_PER_MEMBER * index for index in range(NODE_COUNT)]
+    ports = [arguments.base_port + PORTS_PER_MEMBER * index for index in range(len(hosts))]
     Cluster(arguments.binary, directory, []).run_varve(
         "cluster", "init", "--retention", f"{RETENTION_SECONDS}s",
         "--erasure-coding" if arguments.erasure_coding else "--no-erasure-coding",
@@ -73,18 +76,23 @@ def write_run(arguments: argparse.Namespace, directory: Path, hosts: list[str], 
     for path in directory.rglob("cluster.toml"):
         path.write_text(path.read_text().replace('lost_after = "5m"', 'lost_after = "30s"'))
     (directory / "run.json").write_text(json.dumps({
-        "seed": arguments.seed, "scale": arguments.scale,
+        "seed": arguments.seed, "scale": arguments.scale, "hosts": hosts,
+        "base_port": arguments.base_port,
         "faults": [fault._asdict() for fault in faults]}, indent=1))
     print(f"seed={arguments.seed}", flush=True)
 
 
-def read_run(directory: Path) -> dict[str, Any]:
+def read_run(directory: Path) -> Run:
     run = json.loads((directory / "run.json").read_text())
-    return {**run, "faults": [Fault(**fields) for fields in run["faults"]]}
+    run["faults"] = [Fault(**fields) for fields in run["faults"]]
+    return Run(**run)
 
 
 def prepare_run(arguments: argparse.Namespace) -> bool:
-    write_run(arguments, arguments.directory, arguments.hosts, "", create_schedule(arguments.seed))
+    if len(arguments.hosts) < ETCD_MEMBER_COUNT:
+        sys.exit(f"--hosts has {len(arguments.hosts)} hosts; expected {ETCD_MEMBER_COUNT} or more")
+    write_run(arguments, arguments.directory, arguments.hosts, "",
+              create_schedule(arguments.seed, len(arguments.hosts)))
     return True
 
 
@@ -94,7 +102,7 @@ def serve_node(arguments: argparse.Namespace) -> bool:
     return HostSupervisor(
         arguments.binary, arguments.directory, arguments.node_id,
         arguments.data_directory.resolve(), arguments.work_directory, arguments.log_directory,
-        read_run(arguments.directory)["faults"], arguments.delay_seconds).run_until(stop_event)
+        read_run(arguments.directory), arguments.delay_seconds, []).run_until(stop_event)
 
 
 def run_client(arguments: argparse.Namespace) -> bool:
@@ -103,9 +111,8 @@ def run_client(arguments: argparse.Namespace) -> bool:
     (arguments.work_directory / "logs").symlink_to(arguments.log_directory.resolve())
     cluster = Cluster(arguments.binary, arguments.work_directory, [])
     cluster.credentials_directory = arguments.work_directory / "credentials"
-    return ScheduledLoad(cluster, **read_run(arguments.directory),
-                         log_directory=arguments.log_directory,
-                         delay_seconds=arguments.delay_seconds).run_and_check()
+    return ScheduledLoad(cluster, read_run(arguments.directory), arguments.log_directory,
+                         arguments.delay_seconds).run_and_check()
 
 
 def run_locally(arguments: argparse.Namespace) -> bool:
@@ -113,19 +120,21 @@ def run_locally(arguments: argparse.Namespace) -> bool:
     arguments.log_directory.mkdir(parents=True)
     stop_event = threading.Event()
     with (tempfile.TemporaryDirectory(dir=arguments.directory.resolve()) as directory_name,
-          ThreadPoolExecutor(NODE_COUNT) as pool):
+          create_host_namespaces(arguments.nodes) as hosts,
+          ThreadPoolExecutor(arguments.nodes) as pool):
         directory = Path(directory_name)
         arguments.directory, arguments.work_directory = directory / "run", directory / "client"
-        faults = emulate_machine_faults(create_schedule(arguments.seed))
-        capacity_mebibytes = round(STORE_CAPACITY_MEBIBYTES * arguments.scale)
-        write_run(arguments, arguments.directory, ["127.0.0.1"] * NODE_COUNT,
+        faults = emulate_machine_faults(create_schedule(arguments.seed, arguments.nodes))
+        capacity_mebibytes = round(STORE_CAPACITY_MEBIBYTES * arguments.scale / arguments.nodes)
+        write_run(arguments, arguments.directory, [host.address for host in hosts],
                   f",threads=2,capacity={capacity_mebibytes}M", faults)
         try:
             supervisors = [pool.submit(HostSupervisor(
                 arguments.binary, arguments.directory, node_id, directory / f"data-{node_id}",
-                directory / f"work-{node_id}", arguments.log_directory, faults,
-                arguments.delay_seconds).run_until, stop_event)
-                for node_id in range(1, NODE_COUNT + 1)]
+                directory / f"work-{node_id}", arguments.log_directory,
+                read_run(arguments.directory), arguments.delay_seconds,
+                host.command_prefix).run_until, stop_event)
+                for node_id, host in enumerate(hosts, 1)]
             has_passed = run_client(arguments)
         finally:
             stop_event.set()

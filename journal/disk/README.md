@@ -20,6 +20,7 @@ Generated by `scripts/index-journal`.
 | [Partial writes](decisions/partial-writes.md) | 2027-01-08 | current |
 | [A large write is acknowledged from its fragments](decisions/payload-stripes.md) | 2027-01-10 | current |
 | [The read path](decisions/read-path.md) | 2027-01-08 | current |
+| [Short folds on a slow store, and backlogs that spread](decisions/short-folds-and-spread-backlogs.md) | 2027-01-10 | current |
 | [A snapshot is a record beside its disk, with a head of one state](decisions/snapshots.md) | 2027-01-10 | current |
 | [Cheap changes of owner](decisions/takeover.md) | 2027-01-08 | current |
 

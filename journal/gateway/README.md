@@ -75,6 +75,7 @@ Generated by `scripts/index-journal`.
 | [An older gateway never completed a read of a rate-limited past state](bugs/older-gateway-limited-past-state.md) | 2027-01-09 | fixed |
 | [An idle QEMU in another network namespace escapes its fence (open after a crash)](bugs/other-network-namespace-escapes-fence.md) | 2027-01-09 | fixed |
 | [A short partition disconnected a relay's clients](bugs/partition-closes-relayed-clients.md) | 2027-01-09 | fixed |
+| [After a node's pause, a gateway waited for it at the next failure](bugs/pause-inflates-response-time.md) | 2027-01-10 | fixed |
 | [The retry timeout expires while a gateway is paused](bugs/paused-gateway-ends-retry-timeout.md) | 2027-01-10 | fixed |
 | [A restarted gateway confirmed a closed client](bugs/probe-after-gateway-restart.md) | 2027-01-09 | fixed |
 | [A write waited for its client to read an earlier reply](bugs/probe-waits-for-unread-reply.md) | 2027-01-10 | fixed |

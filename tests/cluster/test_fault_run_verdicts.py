@@ -7,6 +7,8 @@ from local_cluster import REPOSITORY
 
 sys.path.append(str(REPOSITORY / "bench"))
 
+from resilience.fault_schedule import (DURATION_SECONDS, Fault, create_schedule,  # noqa: E402
+                                       list_allowed_waits)
 from resilience.log_archive import UNKNOWN, decide_disk_records  # noqa: E402
 from resilience.planted_violations import ACKNOWLEDGED, READ, REFUSED, WRITE, Record  # noqa: E402
 from resilience.stalls import find_longest_stall  # noqa: E402
@@ -64,3 +66,26 @@ def test_stall_of_a_resent_write_starts_at_its_first_send(outcome):
                create_request(WRITE, 100 * SECOND, 101 * SECOND, content=1, attachment_index=2),
                create_request(WRITE, 300 * SECOND, 301 * SECOND, content=1, attachment_index=2)]
     assert find_longest_stall(records, []) == (100, 0, SECOND, 101 * SECOND)
+
+
+@pytest.mark.parametrize("faults, expected_waits", [
+    ([Fault(0, 9, "kill", "node", [1, 2]), Fault(0, 9, "kill", "etcd", [3, 4])], []),
+    ([Fault(0, 5, "pause", "node", [1, 2]), Fault(3, 5, "block_log_port", "network", [3])],
+     [(3, 5)]),
+    ([Fault(0, 5, "pause", "node", [1, 2]), Fault(6, 5, "pause", "node", [3])], []),
+    ([Fault(0, 5, "kill", "node", [1, 2]), Fault(12, 5, "kill", "node", [3])], [(12, 20)]),
+    ([Fault(0, 5, "kill", "node", [1, 2]), Fault(15, 5, "kill", "node", [3])], []),
+    ([Fault(0, 5, "wipe", "node", [1, 2]), Fault(30, 9, "pause", "node", [3])], [(30, 39)]),
+    ([Fault(0, 5, "kill", "etcd", [1, 2]), Fault(2, 9, "drop_large_packets", "network", [3]),
+      Fault(20, 5, "kill", "etcd", [1, 2]), Fault(20, 5, "partition", "machine", [6])], [(2, 8)]),
+    ([Fault(0, 9, "throttle_stores", "network", [1, 2, 3]), Fault(1, 5, "kill", "node", [1])], [])],
+    ids=["minorities", "three", "in_turn", "restarted", "folded", "lost", "etcd", "bound"])
+def test_schedule_allows_waits_only_without_a_quorum(faults, expected_waits):
+    assert list_allowed_waits(faults) == expected_waits
+
+
+@pytest.mark.parametrize("node_count", [5, 7, 13])
+def test_stall_limit_applies_to_most_of_a_schedule(node_count):
+    for seed in range(10):
+        waits = list_allowed_waits(create_schedule(seed, node_count))
+        assert sum(end - start for start, end in waits) < 0.4 * DURATION_SECONDS

@@ -3,12 +3,15 @@
 #include <absl/strings/match.h>
 #include <spdlog/spdlog.h>
 
+#include "disk/catalog/catalog.h"
+
 namespace varve {
 
 FaultInjector::FaultInjector(NodeCluster& cluster)
     : cluster_(cluster), random_(cluster.get_random()) {
   const FaultType all_types[] = {
       {"kill_node", &FaultInjector::kill_node},
+      {"kill_at_bound", &FaultInjector::kill_at_bound, false, true},
       {"cut_power", &FaultInjector::cut_power},
       {"cut_all_power", &FaultInjector::cut_all_power},
       {"pause_node", &FaultInjector::pause_node},
@@ -23,6 +26,7 @@ FaultInjector::FaultInjector(NodeCluster& cluster)
       {"slow_down_network", &FaultInjector::slow_down_network},
       {"fill_disk", &FaultInjector::fill_disk},
       {"fill_all_disks", &FaultInjector::fill_all_disks},
+      {"fill_to_60_percent", &FaultInjector::fill_to_60_percent},
       {"step_clock", &FaultInjector::step_clock},
       {"stop_clock", &FaultInjector::stop_clock},
       {"stop_etcd", &FaultInjector::stop_etcd},
@@ -80,10 +84,24 @@ Task<> FaultInjector::inject_faults() {
     const FaultType type = random_.draw_element(fault_types_);
     // Two nodes that fail at the same moment leave no time for a fold or a repair in between.
     for (int count = random_.draw_bool(0.25) ? 2 : 1; count > 0; --count) {
-      simulator::Host& host = cluster_.draw_host();
+      simulator::Host& host = type.prefers_owner ? draw_owner() : cluster_.draw_host();
       if (can_inject(type, host)) active_faults_.spawn(inject_fault(type, host));
     }
   }
+}
+
+simulator::Host& FaultInjector::draw_owner() {
+  const auto streams =
+      disk::parse_stream_records(cluster_.get_etcd().get_store().list(log::stream_key_prefix));
+  std::vector<simulator::Host*> owners;
+  for (const auto& [stream_id, stream] : streams.value()) {
+    if (stream.value.is_fenced() || stream.value.has_idle_after_batch()) continue;
+    for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+      simulator::Host& host = cluster_.get_host(index);
+      if (cluster_.get_node_id(host) == stream.value.node_id()) owners.push_back(&host);
+    }
+  }
+  return owners.empty() ? cluster_.draw_host() : *random_.draw_element(owners);
 }
 
 bool FaultInjector::can_inject(const FaultType& type, const simulator::Host& host) const {
@@ -160,6 +178,19 @@ void FaultInjector::end_process(simulator::Host& host) {
 Task<> FaultInjector::kill_node(simulator::Host& host) {
   host.kill();
   return wait_for_fault_duration();
+}
+
+// No fold can reach a store, so the backlogs grow to their bound. The successor's is as full.
+Task<> FaultInjector::kill_at_bound(simulator::Host& host) {
+  constexpr uint16_t store_port = 7002;
+  std::vector<simulator::SimulatedNetwork::BlockId> ids;
+  ids.reserve(cluster_.get_node_count());
+  for (size_t index = 0; index < cluster_.get_node_count(); ++index)
+    ids.push_back(cluster_.get_network().block_port(cluster_.get_host(index), store_port));
+  co_await sleep_for(random_.draw_duration({1s, 3s}));
+  host.kill();
+  for (const auto id : ids) cluster_.get_network().unblock(id);
+  co_await wait_for_fault_duration();
 }
 
 Task<> FaultInjector::cut_power(simulator::Host& host) {
@@ -265,12 +296,23 @@ Task<> FaultInjector::fill_disk(simulator::Host& host) {
 
 // Only a part of the stores' reserves is left, for long enough that collection runs meanwhile.
 Task<> FaultInjector::fill_all_disks(simulator::Host& /*host*/) {
+  return limit_capacities(102, 118, 3s);
+}
+
+// Other faults then cause repairs and drains that may not fit.
+Task<> FaultInjector::fill_to_60_percent(simulator::Host& /*host*/) {
+  return limit_capacities(160, 175, 8s);
+}
+
+// The percentages are of each disk's used bytes.
+Task<> FaultInjector::limit_capacities(uint64_t min_percent, uint64_t max_percent,
+                                       Duration min_duration) {
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
     simulator::SimulatedDisk& disk = cluster_.get_host(index).get_disk();
     disk.get_options().capacity_bytes =
-        disk.get_used_bytes() * random_.draw_between(102, 118) / 100;
+        disk.get_used_bytes() * random_.draw_between(min_percent, max_percent) / 100;
   }
-  co_await sleep_for(3s);
+  co_await sleep_for(min_duration);
   co_await wait_for_fault_duration();
   for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
     cluster_.get_host(index).get_disk().get_options().capacity_bytes =

@@ -25,10 +25,13 @@ class FaultInjector {
     const char* name;
     Fault inject;
     bool loses_node = false;
+    bool prefers_owner = false;
   };
 
   void draw_background_faults();
   Task<> inject_faults();
+  // Returns a host whose stream is not idle, if there is one.
+  simulator::Host& draw_owner();
   bool can_inject(const FaultType& type, const simulator::Host& host) const;
   Task<> inject_fault(FaultType type, simulator::Host& host);
   Task<> track_repair();
@@ -38,9 +41,11 @@ class FaultInjector {
   Task<> wait_for_fault_duration();
   Task<> block_links(std::vector<simulator::LinkFilter> filters);
   std::vector<simulator::LinkFilter> list_peer_links(const simulator::Host& host);
+  Task<> limit_capacities(uint64_t min_percent, uint64_t max_percent, Duration min_duration);
   void end_process(simulator::Host& host);
 
   Task<> kill_node(simulator::Host& host);
+  Task<> kill_at_bound(simulator::Host& host);
   Task<> cut_power(simulator::Host& host);
   Task<> cut_all_power(simulator::Host& host);
   Task<> pause_node(simulator::Host& host);
@@ -55,6 +60,7 @@ class FaultInjector {
   Task<> slow_down_disk(simulator::Host& host);
   Task<> fill_disk(simulator::Host& host);
   Task<> fill_all_disks(simulator::Host& host);
+  Task<> fill_to_60_percent(simulator::Host& host);
   Task<> step_clock(simulator::Host& host);
   Task<> stop_clock(simulator::Host& host);
   Task<> stop_etcd(simulator::Host& host);
