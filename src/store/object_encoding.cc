@@ -40,8 +40,7 @@ EncodedObject create_record(const Hash& key, Buffer contents) {
   return record;
 }
 
-std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
-                                          std::span<const Buffer> encodings) {
+std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects) {
   const std::vector<Hash> hashes = compute_buffer_hashes(objects);
   std::vector<EncodedObject> encoded_objects(objects.size());
   std::string scratch;
@@ -50,8 +49,7 @@ std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
                 objects[index].size(), max_object_size);
     EncodedObject& object = encoded_objects[index];
     object.hash = hashes[index];
-    const bool is_encoded = !encodings.empty() && !encodings[index].empty();
-    object.bytes = is_encoded ? encodings[index] : compress_if_smaller(objects[index], scratch);
+    object.bytes = compress_if_smaller(objects[index], scratch);
     object.size = static_cast<uint32_t>(objects[index].size());
     object.checksum = compute_object_checksum(object);
   }

@@ -28,9 +28,7 @@ struct EncodedObject {
 };
 
 // Hashes objects and compresses those that are compressible. Thread: any; it is pure computation.
-// encodings is empty, or has for each object its EncodedObject::bytes if they are already known.
-std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects,
-                                          std::span<const Buffer> encodings = {});
+std::vector<EncodedObject> encode_objects(std::span<const Buffer> objects);
 
 // prefetch caches like retain, but does not count as a use of the object.
 // bypass, for background work, and scan, for clients, do not cache.

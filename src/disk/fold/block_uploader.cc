@@ -1,8 +1,6 @@
 #include "disk/fold/block_uploader.h"
 
-#include <numeric>
-
-#include "base/compression.h"
+#include "disk/fold/block_encoder.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::disk {
@@ -11,63 +9,25 @@ namespace {
 
 constexpr size_t hashes_per_step = 1024;
 
-void prefetch_bytes(ByteSpan bytes) {
-  constexpr size_t cache_line_size = 64;
-  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_size)
-    __builtin_prefetch(&bytes[offset]);
-}
-
-EncodedBlocks encode_slice(std::vector<Buffer> blocks,
-                           const std::vector<BlockUploader::BlockPosition>& positions) {
-  std::vector<size_t> order(blocks.size());
-  std::iota(order.begin(), order.end(), 0);
-  std::ranges::sort(order, {}, [&](size_t index) { return positions[index]; });
-  std::vector<Buffer> sorted_blocks;
-  sorted_blocks.reserve(blocks.size());
-  for (const size_t index : order) sorted_blocks.push_back(std::move(blocks[index]));
-  EncodedBlocks encoded = encode_blocks(std::move(sorted_blocks));
-  for (size_t& index : encoded.block_indexes) index = order[index];
-  return encoded;
-}
-
 }  // namespace
 
-// A group fills the lanes of the hash function, and is still in the processor's cache by then.
-EncodedBlocks encode_blocks(std::vector<Buffer> blocks) {
-  constexpr size_t group_block_count = 16;
-  const Buffer group_space = Buffer::allocate_aligned(group_block_count * block_size);
-  EncodedBlocks encoded;
-  encoded.objects.reserve(blocks.size());
-  std::vector<Buffer> contents;
-  std::vector<Buffer> encodings;
-  for (size_t index = 0; index < blocks.size(); contents.clear(), encodings.clear()) {
-    for (; index < blocks.size() && contents.size() < group_block_count; ++index) {
-      if (index + 1 < blocks.size()) prefetch_bytes(blocks[index + 1]);
-      Buffer block = std::move(blocks[index]);
-      Buffer encoding;
-      if (block.size() < block_size) {
-        encoding =
-            std::exchange(block, group_space.slice(contents.size() * block_size, block_size));
-        VARVE_CHECK(decompress_bytes(encoding, block.get_span()),
-                    "a compressed block with size={} has changed in memory", encoding.size());
-      }
-      if (is_all_zero(block)) continue;
-      contents.push_back(std::move(block));
-      encodings.push_back(std::move(encoding));
-      encoded.block_indexes.push_back(index);
-    }
-    std::ranges::move(store::encode_objects(contents, encodings),
-                      std::back_inserter(encoded.objects));
-  }
-  return encoded;
+BlockUploader::Slice BlockUploader::encode_slice(Slice slice) {
+  std::ranges::sort(slice.destinations, {}, [](const Destination& destination) {
+    return std::pair(destination.position, destination.block_index);
+  });
+  std::vector<store::EncodedObject> blocks;
+  blocks.reserve(slice.blocks.size());
+  for (const Destination& destination : slice.destinations)
+    blocks.push_back(std::move(slice.blocks[destination.block_index]));
+  encode_blocks(blocks);
+  return {std::move(blocks), std::move(slice.destinations)};
 }
 
 void BlockUploader::add_block(BlockPosition position, Buffer block, Hash& hash,
-                              uint32_t& stored_bytes) {
+                              uint32_t& stored_bytes, const Hash& known_hash) {
+  slice_.destinations.push_back({position, slice_.blocks.size(), &hash, &stored_bytes});
+  slice_.blocks.push_back({known_hash, std::move(block)});
   hash = Hash{};
-  slice_.positions.push_back(position);
-  slice_.blocks.push_back(std::move(block));
-  slice_.destinations.push_back({&hash, &stored_bytes});
 }
 
 bool BlockUploader::has_full_slice() const {
@@ -98,30 +58,28 @@ Task<Status> BlockUploader::finish() {
 }
 
 Task<> BlockUploader::upload_slice(Slice slice) {
-  EncodedBlocks encoded = co_await run_in_worker(
-      [blocks = std::move(slice.blocks), positions = std::move(slice.positions)]() mutable {
-        return encode_slice(std::move(blocks), positions);
-      });
+  auto encode = [slice = std::move(slice)]() mutable { return encode_slice(std::move(slice)); };
+  auto [blocks, destinations] = co_await run_in_worker(std::move(encode));
   std::vector<Hash> hashes;
-  hashes.reserve(encoded.objects.size());
-  for (size_t index = 0; index < encoded.objects.size(); ++index) {
-    const store::EncodedObject& object = encoded.objects[index];
-    const Destination& destination = slice.destinations[encoded.block_indexes[index]];
-    *destination.hash = object.hash;
-    *destination.stored_bytes += object.bytes.size();
-    hashes.push_back(object.hash);
+  hashes.reserve(blocks.size());
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (blocks[index].hash.is_zero()) continue;
+    *destinations[index].hash = blocks[index].hash;
+    *destinations[index].stored_bytes += blocks[index].bytes.size();
+    hashes.push_back(blocks[index].hash);
     if (hashes.size() % hashes_per_step == 0) co_await yield_if_due(Priority::fold);
   }
-  if (!encoded.objects.empty()) {
+  std::erase_if(blocks, [](const store::EncodedObject& block) { return block.hash.is_zero(); });
+  if (!blocks.empty()) {
     Runtime& runtime = Runtime::get_current();
     const MonotonicTime start_time = runtime.get_monotonic_time();
-    status_.Update(co_await store_.put(std::move(encoded.objects), store::ObjectClass::block,
+    status_.Update(co_await store_.put(std::move(blocks), store::ObjectClass::block,
                                        writer_.get_gc_epoch(), options_.get_priority()));
     window_.record_put(hashes.size(), store_.get_node_count(),
                        runtime.get_monotonic_time() - start_time);
   }
   if (status_.ok()) writer_.add_stored_objects(hashes);
-  if (status_.ok()) options_.report_progress(slice.destinations.size() * block_size);
+  if (status_.ok()) options_.report_progress(destinations.size() * block_size);
   slice_finished_.notify_all();
 }
 

@@ -8,15 +8,6 @@
 
 namespace varve::disk {
 
-struct EncodedBlocks {
-  std::vector<store::EncodedObject> objects;
-  std::vector<size_t> block_indexes;  // Of each object; all-zero blocks have no object.
-};
-
-// Hashes and compresses blocks. One that is shorter than block_size is already compressed.
-// Thread: any.
-EncodedBlocks encode_blocks(std::vector<Buffer> blocks);
-
 // Hashes, compresses and puts the block versions of one fold, in slices that are sorted by disk and
 // address. Worker threads do the computation, so one hot disk can use several cores.
 class BlockUploader {
@@ -41,7 +32,9 @@ class BlockUploader {
   uint32_t allocate_disk_index() { return disk_count_++; }
   // By the end of finish, hash is set and the stored size is added to stored_bytes. Both must
   // outlive the BlockUploader. A block that is shorter than block_size is already compressed.
-  void add_block(BlockPosition position, Buffer block, Hash& hash, uint32_t& stored_bytes);
+  // known_hash is as the hash of a block for encode_blocks.
+  void add_block(BlockPosition position, Buffer block, Hash& hash, uint32_t& stored_bytes,
+                 const Hash& known_hash = {});
   bool has_full_slice() const;
   // If the slice is full, waits until it may start, and starts it. Returns the error of any earlier
   // slice.
@@ -51,15 +44,18 @@ class BlockUploader {
 
  private:
   struct Destination {
+    BlockPosition position;
+    size_t block_index;  // At the call of add_block.
     Hash* hash;
     uint32_t* stored_bytes;
   };
   struct Slice {
-    std::vector<Buffer> blocks;
-    std::vector<BlockPosition> positions;
-    std::vector<Destination> destinations;
+    std::vector<store::EncodedObject> blocks;
+    std::vector<Destination> destinations;  // One per block.
   };
 
+  // Sorts both vectors by position, and encodes the blocks. Thread: any.
+  static Slice encode_slice(Slice slice);
   Task<Status> start_slice_if(std::function<bool()> is_due);
   Task<> upload_slice(Slice slice);
 

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "base/compression.h"
+#include "base/encoding.h"
 #include "log/payload_compression.h"
 #include "runtime/runtime.h"
 
@@ -30,8 +31,9 @@ size_t estimate_compressed_size(ByteSpan bytes, std::string& scratch) {
 
 }  // namespace
 
-void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload) {
-  const Change& change = changes_.emplace_back(Change{std::move(entry), payload});
+void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload,
+                                ByteSpan known_hashes) {
+  const Change& change = changes_.emplace_back(Change{std::move(entry), payload, known_hashes});
   if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) return;
   for (const uint64_t block : change.get_range().get_partial_blocks()) {
     if (partial_blocks_[block].remaining_patch_count++ == 0) unloaded_blocks_.push_back(block);
@@ -174,9 +176,13 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
   }
   if (change.payload == nullptr) return;
   const uint64_t offset = block * block_size - range.begin;
+  Hash known_hash;
+  if (!change.known_hashes.empty())
+    known_hash =
+        ByteReader(change.known_hashes.subspan(offset / block_size * sizeof(Hash))).read<Hash>();
   uploader.add_block({disk_index_, block},
                      log::get_encoded_block(*change.payload, range.size(), offset), hash,
-                     change.stored_bytes);
+                     change.stored_bytes, known_hash);
 }
 
 void EntryConverter::convert_zeroing(Change& change, BlockUploader& uploader) {

@@ -19,8 +19,8 @@ class EntryConverter {
  public:
   // The bytes of a write are payload or, if that is null, the blocks that entry.block_hashes names,
   // which are replayed by reference. payload may be compressed by the log, and outlives the call of
-  // convert_changes.
-  void add_change(history::HistoryEntry entry, const Buffer* payload);
+  // convert_changes. So does known_hashes, which is as UnfoldedEntry::hashes.
+  void add_change(history::HistoryEntry entry, const Buffer* payload, ByteSpan known_hashes = {});
   // block_map is the state before the first change.
   Task<Status> convert_changes(store::ObjectStore& store, const history::BlockMap& block_map,
                                BlockUploader& uploader);
@@ -30,6 +30,7 @@ class EntryConverter {
   struct Change {
     history::HistoryEntry entry;
     const Buffer* payload = nullptr;
+    ByteSpan known_hashes;
     uint32_t stored_bytes = 0;  // The compressed size of the written bytes.
     // The uploader's output for partly covered blocks, which includes their former bytes.
     uint32_t patched_stored_bytes = 0;

@@ -437,7 +437,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const UnfoldedEntry& unfolded = disk.unfolded.get_entry(sequence);
-    const auto& [header, payload] = unfolded;
+    const auto& [header, payload, known_hashes] = unfolded;
     record_entry(fold.attachments, header, is_shared);
     disk.attachments.apply_detachment(fold.attachments, header.session_id);
     history::HistoryEntry entry{.sequence = sequence,
@@ -453,7 +453,8 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       writer.add_stored_objects(hashes);
       if (!header.has_locators) append_unconfirmed_hashes(unfolded, writer, unmarked_hashes);
     }
-    fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload);
+    fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload,
+                              known_hashes);
     if (get_value(sequence) % 64 == 0) co_await yield_if_due(Priority::fold);
   }
   // The cycle may ask the stream to mark only after this fold has dropped the entries.

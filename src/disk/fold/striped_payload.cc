@@ -5,7 +5,7 @@
 
 #include "base/encoding.h"
 #include "base/safety_rule.h"
-#include "disk/fold/block_uploader.h"
+#include "disk/fold/block_encoder.h"
 #include "disk/fold/stored_payload.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
@@ -45,12 +45,12 @@ void append_blocks(const UnfoldedEntry& entry, std::vector<store::ManifestEntry>
                 blocks);
 }
 
-EncodedBlocks encode_part(const Buffer& part) {
-  std::vector<Buffer> blocks;
-  blocks.reserve(part.size() / block_size);
-  for (size_t offset = 0; offset < part.size(); offset += block_size)
-    blocks.push_back(part.slice(offset, block_size));
-  return encode_blocks(std::move(blocks));
+std::vector<store::EncodedObject> encode_part(const Buffer& part) {
+  std::vector<store::EncodedObject> blocks(part.size() / block_size);
+  for (size_t index = 0; index < blocks.size(); ++index)
+    blocks[index].bytes = part.slice(index * block_size, block_size);
+  encode_blocks(blocks);
+  return blocks;
 }
 
 // Returns consecutive entries, since a stripe is published or replaced as a whole.
@@ -76,28 +76,29 @@ bool has_payload_stripes(store::ObjectStore& store) {
 Task<Result<Buffer>> write_striped_payload(store::ObjectStore& store, Buffer payload,
                                            GcEpoch gc_epoch) {
   const store::PutSession session = store.get_put_session();
-  std::vector<Task<EncodedBlocks>> encodings;
+  std::vector<Task<std::vector<store::EncodedObject>>> encodings;
   for (size_t offset = 0; offset < payload.size(); offset += max_encoded_part_size) {
     const size_t size = std::min(max_encoded_part_size, payload.size() - offset);
     encodings.push_back(
         run_in_worker([part = payload.slice(offset, size)] { return encode_part(part); }));
   }
-  std::vector<EncodedBlocks> parts = co_await wait_for_all(std::move(encodings));
+  auto parts = co_await wait_for_all(std::move(encodings));
 
-  std::vector<Hash> hashes(payload.size() / block_size);
+  const size_t block_count = payload.size() / block_size;
+  std::vector<Hash> hashes;
+  hashes.reserve(block_count);
   std::vector<store::EncodedObject> objects;
-  objects.reserve(hashes.size());
-  absl::flat_hash_map<Hash, size_t> object_indexes(hashes.size());
+  objects.reserve(block_count);
+  absl::flat_hash_map<Hash, size_t> object_indexes(block_count);
   uint64_t stored_bytes = 0;
-  for (size_t first_index = 0; EncodedBlocks & part : parts) {
-    for (size_t position = 0; position < part.objects.size(); ++position) {
-      store::EncodedObject& object = part.objects[position];
-      hashes[first_index + part.block_indexes[position]] = object.hash;
-      stored_bytes += object.bytes.size();
-      if (object_indexes.try_emplace(object.hash, objects.size()).second)
-        objects.push_back(std::move(object));
+  for (std::vector<store::EncodedObject>& part : parts) {
+    for (store::EncodedObject& block : part) {
+      hashes.push_back(block.hash);
+      if (block.hash.is_zero()) continue;
+      stored_bytes += block.bytes.size();
+      if (object_indexes.try_emplace(block.hash, objects.size()).second)
+        objects.push_back(std::move(block));
     }
-    first_index += max_encoded_part_size / block_size;
   }
   std::vector<store::FragmentRange> locators;
   if (!objects.empty()) {

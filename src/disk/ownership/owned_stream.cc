@@ -5,6 +5,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/compat/recorded_detachments.h"
+#include "disk/fold/block_encoder.h"
 #include "disk/fold/stored_entries.h"
 #include "disk/state/detachment_log.h"
 #include "meta/gc_epoch.h"
@@ -203,7 +204,9 @@ SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader heade
   header.timestamp = disk.issue_timestamp(state_.context.clock, now);
   log::AppendedEntry appended = state_.writer->append(header, payload, write_class);
   state_.backlog.add_entry(disk, header, appended.batch_number, now);
-  disk.append_entry({header, std::move(appended.payload)});
+  const bool is_compressed = appended.payload.size() < payload.size();
+  disk.append_entry({header, std::move(appended.payload),
+                     is_compressed ? hash_logged_blocks(payload) : Buffer()});
   return header.sequence;
 }
 

@@ -15,6 +15,7 @@ struct UnfoldedEntry {
   // Of a write. It is empty while the payload of a recovered entry has not been fetched.
   // It may be compressed; see log/payload_compression.h.
   Buffer payload;
+  Buffer hashes{};  // Of the blocks of a compressed payload, or empty. They are not logged.
 
   ByteRange get_range() const { return ByteRange::from_length(header.offset, header.length); }
   bool lacks_payload() const { return header.operation == Operation::write && payload.empty(); }

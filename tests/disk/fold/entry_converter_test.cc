@@ -39,6 +39,29 @@ TEST(EntryConverterTest, MergesMorePartialBlocksThanOneRequestLoads) {
   EXPECT_TRUE(cluster.check_contents(1, "a@2000", expected).ok());
 }
 
+// The fold takes the hashes of the first write from its entry, and computes those of the second.
+TEST(EntryConverterTest, FoldsCompressedWritesWithZeroAndIncompressibleBlocks) {
+  DiskCluster cluster;
+  ASSERT_OK(cluster.create_disk("a"));
+  const TestClient client = cluster.attach(0, "a").value();
+  std::mt19937 random(1);
+  std::string expected;
+  for (const size_t block_count : {40, 7}) {
+    std::string text(block_count * block_size, 0);
+    for (size_t index = 0; index < block_count; ++index) {
+      std::generate_n(&text[index * block_size], index % 3 * block_size / 2,
+                      [&] { return static_cast<char>(random()); });
+    }
+    ASSERT_OK(cluster.run(cluster.submit_and_wait(client, {.operation = Operation::write,
+                                                           .offset = expected.size(),
+                                                           .length = uint32_t(text.size()),
+                                                           .payload = to_bytes(text)})));
+    expected += text;
+  }
+  ASSERT_OK(cluster.fold_disk("a"));
+  ASSERT_OK(cluster.check_contents(1, "a@2", expected));
+}
+
 // The blocks that a patch follows are needed, and no others.
 TEST(EntryConverterTest, LoadsOnlyTheReferencedBlocksThatArePatched) {
   DiskCluster cluster;

@@ -51,7 +51,7 @@ Task<Result<WrittenCopy>> write_copy(StreamState& stream, OwnedDisk& disk,
   uint64_t in_flight_bytes = 0;
   for (auto sequence = disk.unfolded.get_folded_sequence(); sequence < last_sequence;) {
     sequence = get_next(sequence);
-    auto [header, payload] = disk.unfolded.get_entry(sequence);
+    auto [header, payload, hashes] = disk.unfolded.get_entry(sequence);
     header.disk_epoch = disk.get_epoch();
     if (header.operation == Operation::write && !header.has_reference) {
       payload = log::read_payload_range(payload, header.length, 0, header.length);
