@@ -1,6 +1,7 @@
 #include "store/client/locator_cache.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include "store/mark.h"
 
@@ -30,6 +31,12 @@ LocatorCache::LocatorCache(uint64_t capacity_bytes)
   }
   tables_.push_back(rest);
   std::ranges::reverse(tables_);
+  // A table that is in use soon touches all its pages, and each small one would take two faults and
+  // a TLB flush on all cores. The first table keeps them, so that an idle node takes no huge page.
+  const size_t offset = align_up(tables_.front().size_bytes(), ::getpagesize());
+  if (offset < buckets_.size_bytes())
+    ::madvise(static_cast<std::byte*>(memory) + offset, buckets_.size_bytes() - offset,
+              MADV_HUGEPAGE);
 }
 
 LocatorCache::~LocatorCache() { ::munmap(buckets_.data(), buckets_.size_bytes()); }
