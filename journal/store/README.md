@@ -19,6 +19,7 @@ Generated by `scripts/index-journal`.
 | [An LZ4 encoder for blocks](decisions/lz4-encoder.md) | 2027-01-10 | current |
 | [No periodic work follows the number of packs](decisions/pack-list-in-ranges.md) | 2027-01-10 | current |
 | [Reading stripes](decisions/reading-stripes.md) | 2027-01-09 | current |
+| [zstd for old blocks that collection copies](decisions/recompression.md) | 2027-01-10 | current |
 | [One record of redundancy](decisions/redundancy-ledger.md) | 2027-01-10 | current |
 | [Repairing dense nodes](decisions/repair-of-dense-nodes.md) | 2027-01-10 | current |
 | [Repair with a guaranteed rate](decisions/repair-rate.md) | 2027-01-08 | current |

@@ -1,12 +1,15 @@
 #include "base/compression.h"
 
 #include <lz4.h>
+#include <zstd.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <memory>
 #include <numeric>
 
+#include "base/encoding.h"
 #include "base/lz4_block_encoder.h"
 
 namespace varve {
@@ -15,6 +18,9 @@ namespace {
 // Compression is used if it saves at least this fraction of the input.
 constexpr size_t min_saving_divisor = 8;
 static_assert(max_block_encoding_size == block_size - block_size / min_saving_divisor);
+constexpr size_t min_zstd_saving_divisor = 16;
+// Level 3 takes 30% longer for 3% fewer bytes.
+constexpr int zstd_level = 1;
 
 std::atomic<bool> is_compression_portable = false;
 
@@ -35,6 +41,18 @@ bool is_probably_incompressible(ByteSpan bytes) {
   return std::accumulate(is_seen.begin(), is_seen.end(), uint16_t{0}) >= min_distinct_count;
 }
 
+// As LZ4, the magic number is two literals and then a match at a distance of 253 or more.
+bool is_zstd_frame(ByteSpan encoding) {
+  return ByteReader(encoding).read<uint32_t>() == ZSTD_MAGICNUMBER;
+}
+
+bool decompress_zstd_frame(ByteSpan encoding, MutableByteSpan destination) {
+  thread_local const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
+                                                                                  ZSTD_freeDCtx);
+  return ZSTD_decompressDCtx(context.get(), destination.data(), destination.size(), encoding.data(),
+                             encoding.size()) == destination.size();
+}
+
 }  // namespace
 
 ByteSpan try_compress_bytes(ByteSpan contents, std::string& scratch) {
@@ -53,7 +71,27 @@ ByteSpan try_compress_bytes(ByteSpan contents, std::string& scratch) {
   return to_bytes(scratch).first(size > max_size ? 0 : size);
 }
 
+ByteSpan try_recompress_block(ByteSpan stored_bytes, std::string& scratch) {
+  thread_local const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
+                                                                                  ZSTD_freeCCtx);
+  std::array<std::byte, block_size> decoded;
+  ByteSpan contents = stored_bytes;
+  if (stored_bytes.size() < block_size) {
+    if (is_zstd_frame(stored_bytes) || !decompress_bytes(stored_bytes, decoded)) return {};
+    contents = decoded;
+  } else if (is_probably_incompressible(contents)) {
+    return {};
+  }
+  scratch.resize(std::max<size_t>(scratch.size(), ZSTD_COMPRESSBOUND(block_size)));
+  const size_t size = ZSTD_compressCCtx(context.get(), scratch.data(), scratch.size(),
+                                        contents.data(), contents.size(), zstd_level);
+  const size_t min_saved_size = divide_rounding_up(stored_bytes.size(), min_zstd_saving_divisor);
+  if (ZSTD_isError(size) != 0 || size + min_saved_size > stored_bytes.size()) return {};
+  return to_bytes(scratch).first(size);
+}
+
 bool decompress_bytes(ByteSpan encoding, MutableByteSpan destination) {
+  if (is_zstd_frame(encoding)) return decompress_zstd_frame(encoding, destination);
   const int size = LZ4_decompress_safe(
       reinterpret_cast<const char*>(encoding.data()), reinterpret_cast<char*>(destination.data()),
       static_cast<int>(encoding.size()), static_cast<int>(destination.size()));

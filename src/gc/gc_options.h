@@ -50,6 +50,9 @@ struct GcOptions {
   // Of one worker. It bounds the work that subscribers receive.
   uint64_t max_marks_per_second = 4'000'000;
 
+  // As StripeCollection::recompression_age.
+  Duration recompression_age = 12h;
+
   GcScheduleOptions schedule;
 };
 

@@ -77,6 +77,7 @@ Task<Result<GcStripeResponse>> GcWorker::collect_stripes(StripeJob job) {
                                     .max_garbage_ratio = job.max_garbage_ratio,
                                     .erasure = is_whole_share ? job.erasure : std::nullopt,
                                     .replaced_ids = replaced_ids,
+                                    .recompression_age = options_.recompression_age,
                                     .cursor = request.stripe_cursor(),
                                     .handle_cursor = handle_cursor,
                                     .handle_pass_end = [&] { sampled_epoch_ = epoch; },

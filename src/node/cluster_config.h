@@ -42,6 +42,8 @@ struct NodeConfig {
   bool operator==(const NodeConfig&) const = default;
 };
 
+inline constexpr Duration default_recompression_age = 12h;
+
 struct ClusterConfig {
   // The directory of the file. The paths below are absolute once the file has been read.
   Path directory;
@@ -64,6 +66,10 @@ struct ClusterConfig {
   bool has_erasure_coding = true;
   Duration lost_after = 5min;
   Duration gc_interval = 6h;  // An upper bound. Zero disables automatic collection.
+  // Collection compresses the blocks that it copies with zstd if they are at least this old, which
+  // the saved space repays from then on; see journal/store/decisions/recompression.md. Zero
+  // disables it.
+  Duration recompression_age = default_recompression_age;
   Duration max_fold_delay = 10s;
   std::optional<uint64_t> cache_bytes{};  // By default it follows the memory of each node.
   uint64_t max_nbd_connection_count = 16384;

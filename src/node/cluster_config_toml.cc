@@ -41,6 +41,7 @@ void visit_cluster_keys(ClusterConfig& config, auto& visitor) {
   visitor.visit_new_key("erasure_coding", config.has_erasure_coding, /*absent_value=*/false);
   visitor.visit_key("lost_after", config.lost_after);
   visitor.visit_key("gc_interval", config.gc_interval);
+  visitor.visit_new_key("recompression_age", config.recompression_age, default_recompression_age);
   visitor.visit_key("max_fold_delay", config.max_fold_delay);
   visitor.visit_key("cache_size", OptionalSizeField{config.cache_bytes});
   visitor.visit_key("max_nbd_connections", config.max_nbd_connection_count);
@@ -73,7 +74,8 @@ class TableReader {
       status_.Update(make_located_error(*value, fmt::format("key '{}': {}", key, status)));
     }
   }
-  void visit_new_key(std::string_view key, bool& field, bool absent_value) {
+  template <typename T>
+  void visit_new_key(std::string_view key, T& field, T absent_value) {
     field = absent_value;
     visit_key(key, field);
   }
@@ -182,7 +184,8 @@ class TableWriter {
     }
   }
   // An earlier release refuses a file with such a key, so it is written only when needed.
-  void visit_new_key(std::string_view key, bool field, bool absent_value) {
+  template <typename T>
+  void visit_new_key(std::string_view key, T field, T absent_value) {
     if (field != absent_value) visit_key(key, field);
   }
   void begin_array_table(std::string_view key) { text_ += fmt::format("\n[[{}]]\n", key); }

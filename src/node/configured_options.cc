@@ -65,6 +65,7 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const DeviceS
   options.control.gc.schedule.is_automatic = config.gc_interval != 0s;
   options.control.controller.block_layout =
       config.has_erasure_coding ? store::BlockLayout::stripes : store::BlockLayout::replicas;
+  options.control.gc.recompression_age = config.recompression_age;
   gc::GcScheduleOptions& schedule = options.control.gc.schedule;
   schedule.retention = config.retention;
   schedule.max_interval = std::max(config.gc_interval, schedule.min_interval);

@@ -153,3 +153,28 @@ def test_full_cluster_compacts_stripes_that_are_half_trimmed(start_cluster):
                "the trimmed blocks were reclaimed")
     wait_until(lambda: try_write(end_offset), "a write was accepted")
     assert all(client.read(offset, half_size) == data for offset, data in kept_halves.items())
+
+
+def test_collection_recompresses_the_blocks_that_it_copies(start_cluster):
+    cluster = start_cluster("--erasure-coding", "--retention", "2s")
+    config_path = cluster.directory / "cluster.toml"
+    config_path.write_text(f'recompression_age = "1s"\n{config_path.read_text()}')
+    switch_layout(cluster, "--erasure-coding")
+    # LZ4 cannot compress random hexadecimal digits, and zstd halves them.
+    contents = bytearray(os.urandom(SIZE // 2).hex().encode())
+    write_disk(cluster, "disk", bytes(contents))
+    kept_size, part_size = 16 * 1024, 128 * 1024
+    with NbdClient(cluster.nodes[1].address, "disk") as client:
+        for offset in range(0, SIZE, part_size):
+            client.call(TRIM, offset + kept_size, part_size - kept_size)
+            contents[offset + kept_size:offset + part_size] = bytes(part_size - kept_size)
+
+    def try_recompress():
+        cluster.run("cluster", "gc")
+        saved_bytes = cluster.sum_metric("varve_store_recompression_saved_bytes_total")
+        return saved_bytes > 0.3 * SIZE * kept_size / part_size
+
+    wait_until(try_recompress, "the survivors were recompressed")
+    for node_id in (1, 2):
+        cluster.nodes[node_id].kill()
+    assert read_export(cluster.nodes[3].address, "disk") == contents

@@ -44,6 +44,7 @@ TEST(ClusterConfigTest, ResolvesPathsAgainstTheFile) {
 TEST(ClusterConfigTest, ReadsWhatItWrites) {
   ClusterConfig config = *parse_cluster_config(sample_text, file_path);
   config.gc_interval = 0s;
+  config.recompression_age = 0s;
   config.nodes[0].log_device_directory = "/etc/varve/~log";
   config.nodes[0].failure_domain = "rack \"1\"\\\n";
   const std::string text = format_cluster_config(config);

@@ -2,6 +2,8 @@
 
 Date: 2027-01-10. Commit: f6504aec. Status: recorded.
 
+The variant for survivors [was built later](../decisions/recompression.md).
+
 **Question.** Should blocks be stored with zstd instead of LZ4, either by the fold or when collection copies them?
 
 **Method.** `lz4 -b1 -B4096` and `zstd -bLEVEL -B4096` on the 98 MB of binaries that `bench/production` writes, in turn, three times each. Times are µs per block of 4 KiB.

@@ -136,6 +136,18 @@ bool StripeCollector::is_subject_to_erasure(StripeId id) const {
   return erasure && (!erasure->stripe_ids || erasure->stripe_ids->contains(id));
 }
 
+Duration StripeCollector::get_age(StripeId id) const {
+  return context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
+}
+
+// Narrowing restores redundancy, so nothing may slow it.
+bool StripeCollector::should_recompress(const PartitionTable& table, StripeId id) const {
+  return collection_.recompression_age != Duration() &&
+         get_age(id) >= collection_.recompression_age &&
+         !table.needs_narrowing(table.groups[id.group_index]) &&
+         context_.membership.has_version(meta::ClusterVersion::v3);
+}
+
 void StripeCollector::record_outcome(StripeId id, const Status& status) {
   if (status.ok()) {
     progress_time_ = context_.runtime.get_monotonic_time();
@@ -197,9 +209,9 @@ std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& tab
     if (inventory.copies.empty() || (!selection.ids.empty() && !selection.ids.contains(id)))
       continue;
     if (is_subject_to_erasure(id)) unerased_ids_.insert(id);
-    const Duration age = context_.runtime.get_wall_time().time_since_epoch() - id.unix_time * 1s;
     const bool is_from_earlier_cycle = is_subject_to_erasure(id) && collection_.erasure->stripe_ids;
-    if (inventory.is_used && age < min_age_of_used_stripe && !is_from_earlier_cycle) continue;
+    if (inventory.is_used && get_age(id) < min_age_of_used_stripe && !is_from_earlier_cycle)
+      continue;
     // The fragments that are left may be needed when a node returns.
     if (inventory.is_decodable(table.groups[id.group_index].code) ||
         (page.status.ok() && (inventory.is_partial || page.proves_absence))) {
@@ -339,6 +351,7 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
          /*may_hold_lost_blocks=*/may_be_lost(id) && !has_all_live_blocks,
          /*may_lose_new_copies=*/may_be_lost(id) && may_lack_objects,
          /*has_duplicates=*/garbage.duplicate_ratio > 0 || !inventory.is_decodable(group.code)});
+    victims.back().is_recompressed = should_recompress(*table, id);
   }
   co_await compactor_.add_victims(std::move(victims));
 }

@@ -19,6 +19,8 @@ struct StripeCollection {
   std::optional<StripeErasure> erasure{};
   // If not empty, the node takes its share of the groups of these nodes instead of its own.
   std::set<NodeId> replaced_ids{};
+  // The survivors of a stripe that is at least this old get zstd's encoding, unless it is zero.
+  Duration recompression_age{};
   // Failed groups and stripes are tried again until none has succeeded for this long.
   Duration retry_timeout = 12s;
   // The stripes below this value of get_fragment_sort_key are skipped.
@@ -70,6 +72,8 @@ class StripeCollector {
   // Fails only if the epoch has ended.
   Task<Status> collect_selection(Selection selection);
   bool is_subject_to_erasure(StripeId id) const;
+  Duration get_age(StripeId id) const;
+  bool should_recompress(const PartitionTable& table, StripeId id) const;
   void record_outcome(StripeId id, const Status& status);
   // Ignores an ok status. After a transient error, the next pass tries the stripe again.
   void record_error(StripeId id, const Status& status);

@@ -227,6 +227,8 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
   VARVE_CO_ASSIGN_OR_RETURN(const StripeManifest manifest,
                             co_await manifests_.read_manifests(id, code, inventory));
   VARVE_CO_ASSIGN_OR_RETURN(auto survivors, co_await load_survivors(manifest, code, inventory));
+  if (victim.is_recompressed && !survivors.empty())
+    co_await recompressor_.recompress_blocks(survivors);
   // Without a member, every survivor counts as a new copy. garbage_ratio is only of a sample.
   if (victim.has_absent_member &&
       !has_net_gain(victim, manifest, survivors, estimate_put_expansion(placement_, peers_))) {

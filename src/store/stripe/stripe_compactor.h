@@ -4,6 +4,7 @@
 #include "store/client/manifest_reader.h"
 #include "store/server/drop_list_writer.h"
 #include "store/stripe/garbage_estimate.h"
+#include "store/stripe/recompression.h"
 
 namespace varve::store {
 
@@ -42,6 +43,7 @@ class StripeCompactor {
     bool has_duplicates = true;
     // A member has not responded. It drops its fragment when it returns, which frees no space now.
     bool has_absent_member = false;
+    bool is_recompressed = false;            // Its survivors get zstd's encoding.
     std::shared_ptr<const DropList> list{};  // Set by add_victims.
   };
   // Receives ok for a dropped stripe, and nothing for a used one.
@@ -101,6 +103,7 @@ class StripeCompactor {
   const FragmentClient::Request request_;
   FragmentClient fragments_;
   DropListWriter list_writer_;
+  Recompressor recompressor_;
   std::vector<std::shared_ptr<const DropList>> lists_;  // finish_victims removes them.
   std::vector<Victim> victims_;                         // By ascending garbage_ratio.
   // Stripes without survivors are deleted apart from the others, since that takes no space.
