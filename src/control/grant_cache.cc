@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "control/grants.h"
 #include "disk/catalog/catalog.h"
+#include "meta/forced_recovery.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
@@ -55,6 +56,7 @@ Task<Result<bool>> GrantCache::read_grant(meta::MetaStore& meta, GrantKey key) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto grant,
                             co_await disk::read_record<admin::Grant>(
                                 meta, get_grant_key(key.client_name, key.disk_id), mode));
+  VARVE_CO_RETURN_IF_ERROR(co_await meta::check_recovery_is_confirmed(meta, grant.revision));
   const std::scoped_lock lock(mutex_);
   if (!is_rule_enforced("control.revocation_covers_running_reads"))
     entry->second.revoked_revision = {};

@@ -10,6 +10,7 @@
 #include "disk/catalog/catalog.h"
 #include "gc/cycle_record.h"
 #include "meta/cluster/etcd_session.h"
+#include "meta/forced_recovery.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 #include "store/controller/store_controller.h"
@@ -75,6 +76,10 @@ Task<admin::ClusterStatus> StatusCollector::collect_status() {
   status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
   if (!context_.membership.is_upgrade_complete() && !status.nodes().empty())
     status.add_warnings(context_.membership.describe_pending_upgrade());
+  const Status confirmation = co_await run_with_timeout(
+      1s, meta::check_recovery_is_confirmed(context_.meta, context_.membership.get_revision()));
+  if (absl::IsFailedPrecondition(confirmation))
+    status.add_warnings(std::string(confirmation.message()));
   co_return status;
 }
 

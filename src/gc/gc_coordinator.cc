@@ -10,6 +10,7 @@
 #include "gc/owner_lookup.h"
 #include "gc/unchecked_losses.h"
 #include "gc/work_records.h"
+#include "meta/forced_recovery.h"
 #include "runtime/combinators.h"
 #include "store/controller/ledger_access.h"
 
@@ -75,8 +76,9 @@ Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool 
   GcCycleRecord& record = writer.get_record();
   is_cycle_due |= has_new_request(requests, record);
   status_ = {};
-  Status status;
-  if (record.has_open_cycle()) status = co_await finish_cycle(writer);
+  Status status =
+      co_await meta::check_recovery_is_confirmed(context_.meta, context_.membership.get_revision());
+  if (status.ok() && record.has_open_cycle()) status = co_await finish_cycle(writer);
   // The roots of a new cycle may no longer include the damaged ones.
   if (is_cycle_due && (status.ok() || is_damage(status))) {
     status = co_await begin_cycle(writer, requests, needs_narrowing);

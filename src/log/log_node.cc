@@ -85,15 +85,9 @@ Task<Status> LogNode::start() {
   VARVE_CO_ASSIGN_OR_RETURN(ScannedLog log,
                             co_await scan_log_directory(context_.runtime.get_file_system(),
                                                         options_.directory, record.salt()));
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await registration_.register_start(log.newest_position, log.has_damage));
-  const LogHandover& handover = options_.handover;
-  const bool has_handed_over_frames =
-      log.newest_position >= FramePosition{handover.start_count, handover.synced_frame_number} ||
-      !is_rule_enforced("log.handover_checks_position");
-  const bool is_intact = handover.start_count != 0 && has_handed_over_frames &&
-                         handover.start_count + 1 == record.start_count();
-  first_intact_start_count_ = is_intact ? handover.first_intact_start_count : record.start_count();
+  VARVE_CO_ASSIGN_OR_RETURN(first_intact_start_count_,
+                            co_await registration_.register_start(
+                                log.newest_position, log.has_damage, options_.handover));
   for (StoredBatch& batch : log.batches) {
     for_each_entry_record(batch.prefix, [this](const EntryRecord& entry, PayloadOffsets) {
       latest_scanned_timestamp_ =

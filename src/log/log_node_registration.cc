@@ -16,6 +16,19 @@ FramePosition get_high_water_mark(const LogNodeRecord& record) {
 void advance_start_count(LogNodeRecord& record, bool has_loss) {
   if (has_loss) record.set_lost_through_start_count(record.start_count());
   record.set_start_count(record.start_count() + 1);
+  record.clear_inherited_start_count();
+}
+
+// A process that restarts before it has served passes on the handover that it has received. If it
+// has registered a start, record names that handover, which no other process knows.
+bool is_handover_valid(const LogHandover& handover, const LogNodeRecord& record,
+                       FramePosition newest_position) {
+  const bool has_frames =
+      newest_position >= FramePosition{handover.start_count, handover.synced_frame_number} ||
+      !is_rule_enforced("log.handover_checks_position");
+  return handover.start_count != 0 && has_frames &&
+         (handover.start_count == record.start_count() ||
+          handover.start_count == record.inherited_start_count());
 }
 
 }  // namespace
@@ -31,20 +44,25 @@ Task<Status> LogNodeRegistration::load_record() {
   co_return Status();
 }
 
-Task<Status> LogNodeRegistration::register_start(FramePosition newest_position, bool has_damage) {
+Task<Result<uint64_t>> LogNodeRegistration::register_start(FramePosition newest_position,
+                                                           bool has_damage, LogHandover handover) {
   // A write of the previous process can still land, so a conflict is not an error here.
   while (true) {
     const bool is_behind = newest_position < get_high_water_mark(record_.value);
     LogNodeRecord value = record_.value;
+    const bool is_intact = is_handover_valid(handover, value, newest_position);
+    // A forced recovery of etcd can have undone a start.
+    value.set_start_count(std::max(value.start_count(), newest_position.start_count));
     // Without the mark, a node that has forgotten a batch would falsely report its absence.
     advance_start_count(value, (has_damage || is_behind) && is_rule_enforced("log.record_loss"));
+    if (is_intact) value.set_inherited_start_count(handover.start_count);
     VARVE_CO_ASSIGN_OR_RETURN(const bool is_written, co_await replace_record(std::move(value)));
     if (!is_written) continue;
     if (has_damage || is_behind) {
       spdlog::warn("log node has lost data: node_id={} has_damage={} is_empty_or_rolled_back={}",
                    context_.node_id, has_damage, is_behind);
     }
-    co_return Status();
+    co_return is_intact ? handover.first_intact_start_count : record_.value.start_count();
   }
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "log/frame_format.h"
+#include "log/log_node_options.h"
 #include "log/log_node_record.pb.h"
 #include "meta/cluster/node_context.h"
 #include "meta/transactions.h"
@@ -19,7 +20,9 @@ class LogNodeRegistration {
   // Reads the record, and chooses a salt if there is none.
   Task<Status> load_record();
   // Obtains a start count, with a loss mark if the disk is damaged or behind the high-water mark.
-  Task<Status> register_start(FramePosition newest_position, bool has_damage);
+  // Returns the first start count since which the node has provably forgotten no batch.
+  Task<Result<uint64_t>> register_start(FramePosition newest_position, bool has_damage,
+                                        LogHandover handover);
   Task<> publish_high_water_mark(FramePosition position);
   // Records a loss mark and obtains a new start count, which makes writers roll their segments.
   Task<> record_loss();

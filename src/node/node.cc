@@ -8,6 +8,7 @@
 #include "control/node_lifecycle.h"
 #include "control/role_change.h"
 #include "control/version_upgrade.h"
+#include "disk/catalog/forced_revocation.h"
 #include "node/cluster_config.h"
 #include "node/compat/unrecorded_revocations.h"
 #include "runtime/combinators.h"
@@ -78,7 +79,8 @@ Node::Node(NodeOptions options, NodeEnvironment environment)
                                 .tls = environment_.tls,
                                 .cluster_id = options_.cluster_id,
                                 .create_record_store = environment_.create_recovery_record_store,
-                                .create_recovered_store = environment_.create_recovered_store},
+                                .create_recovered_store = environment_.create_recovered_store,
+                                .revoke_attachments = disk::revoke_recovered_attachments},
                             options_.list_journal_directories());
   if (options_.is_log_excluded()) metadata_journal_->exclude_journal_device();
   control_loop_.get_tasks().spawn(start_node());
@@ -238,7 +240,7 @@ Task<Status> Node::watch_for_recovery() {
   const Status status = co_await metadata_journal_->watch_for_recovery();
   if (!log_loop_) co_return status;
   const auto stop_log = [this]() -> Task<Result<log::LogHandover>> {
-    // The next process ignores the received handover if this one has registered a start.
+    is_log_stopped_ = true;
     co_return log_node_ ? log_node_->stop_for_restart() : options_.log.handover;
   };
   log_handover_ = (co_await run_with_timeout(log_stop_timeout, log_loop_->call(stop_log)))
@@ -281,6 +283,8 @@ Task<Status> Node::start_log_role() {
   }
   VARVE_CO_ASSIGN_OR_RETURN(log_node_,
                             co_await log::LogNode::open(context, server, std::move(options)));
+  // The received handover has been passed on, and stays true only if this process accepts no batch.
+  if (is_log_stopped_) log_node_->stop_for_restart();
   const WallTime timestamp = log_node_->get_latest_scanned_timestamp();
   VARVE_CO_RETURN_IF_ERROR(co_await control_loop_.call([this, timestamp]() -> Task<Status> {
     clock_->add_earlier_timestamp(timestamp);

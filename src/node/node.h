@@ -81,6 +81,7 @@ class Node {
   bool is_ready_ = false;
   bool has_log_device_returned_ = false;
   log::LogHandover log_handover_;
+  bool is_log_stopped_ = false;  // Thread: the log's loop.
   std::atomic<MonotonicTime> last_append_time_ =
       MonotonicTime::min();  // From the log to the store.
 

@@ -10,6 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import nbd
 import pytest
 
 from etcd_client import run_etcdctl
@@ -34,6 +35,12 @@ def lose_etcd(members):
     stop_members(members)
     for member in members:
         shutil.rmtree(member["data_directory"])
+
+
+def read_journal_revisions(cluster):
+    """Parses the table, which the command also prints when it refuses."""
+    lines = cluster.run("cluster", "recover", check=False).stdout.splitlines()[1:]
+    return [line.split()[2] for line in lines]
 
 
 def test_running_clients_lose_nothing_with_etcd_and_two_nodes(start_cluster, layout_flag):
@@ -77,6 +84,7 @@ def test_stopped_cluster_is_recovered_twice(cluster):
         lose_etcd(members)
         assert "cluster reset-etcd" in cluster.run("cluster", "up", check=False).stderr
         cluster.run("cluster", "reset-etcd")
+        assert "run `varve cluster recover`" in cluster.run("cluster", "up", check=False).stderr
         assert cluster.run_json("cluster", "recover", "--yes")["recovery_count"] == count
         cluster.start()
     assert {name: read_export(cluster.nodes[2].address, name) for name in contents} == contents
@@ -145,6 +153,50 @@ def test_recovery_is_refused_for_a_working_etcd_and_without_three_nodes(cluster)
         cluster.nodes[node_id].kill()
     result = cluster.run("cluster", "recover", "--yes", check=False)
     assert result.returncode == 1 and "nodes [1, 2, 3] are missing" in result.stderr
+
+
+def test_forced_recovery_suspends_grants_until_it_is_confirmed():
+    contents = os.urandom(MEBIBYTE)
+    numbers = range(1, NODE_COUNT + 1)
+    with SecuredCluster() as cluster:
+        cluster.initialize(cluster.directory)
+        members = [cluster.start_etcd_member(number) for number in numbers]
+        nodes = [cluster.start_node(number) for number in numbers]
+        cluster.wait_until_healthy()
+        bundle = cluster.issue_client("host")
+        cluster.create_disk("web", MEBIBYTE)
+        cluster.run("client", "grant", "host", "web")
+        with cluster.open_nbd(bundle, "web") as disk:
+            disk.pwrite(contents, 0)
+        # A forced recovery can lose the last changes, but none that all five nodes have.
+        wait_until(lambda: len(set(read_journal_revisions(cluster))) == 1, "the journals agreed")
+        for process in members + nodes[2:]:
+            process.kill()
+            process.wait()
+        cluster.run("cluster", "reset-etcd")
+        for number in numbers:
+            shutil.rmtree(cluster.scratch_directory / f"host-etcd-{number}")
+            cluster.start_etcd_member(number)
+        assert "--force" in cluster.run("cluster", "recover", check=False).stderr
+        plan = cluster.run("cluster", "recover", "--force").stdout
+        assert "missing nodes [3, 4, 5]" in plan and "acknowledged writes" in plan
+        process = cluster.spawn("recover", "cluster", "recover", "--force", "--yes")
+        wait_until(lambda: "event=etcd_recovery" in "".join(
+            path.read_text() for path in cluster.scratch_directory.glob("node-*.log")),
+            "the recovery had counted the nodes")
+        for number in numbers[2:]:
+            cluster.start_node(number)
+        assert process.wait(TIMEOUT) == 0
+        cluster.wait_until_healthy()
+
+        assert any("recover --confirm" in warning for warning in cluster.get_status()["warnings"])
+        assert "recover --confirm" in cluster.run("cluster", "gc", check=False).stderr
+        with pytest.raises(nbd.Error), cluster.open_nbd(bundle, "web"):
+            pass
+        cluster.run("cluster", "recover", "--confirm")
+        with cluster.open_nbd(bundle, "web") as disk:
+            assert disk.pread(MEBIBYTE, 0) == contents
+        cluster.run("cluster", "gc")
 
 
 def test_changes_continue_beside_another_user_of_etcd(cluster):

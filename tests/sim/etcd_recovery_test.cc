@@ -100,6 +100,142 @@ TEST(EtcdRecoveryTest, SecondRecoveryDuringTheRestartDelaysNoTakeover) {
   EXPECT_OK(cluster.check_blocks(*client, 3));
 }
 
+TEST(EtcdRecoveryTest, SecondRecoveryWhileTheLogOpensDelaysNoTakeover) {
+  RecoveryCluster cluster(get_first_seed());
+  const auto client = cluster.connect_to_disk("a").value();
+  ASSERT_OK(cluster.write_block(*client, 0));
+  cluster.get_etcd().lose_data();
+  cluster.run_for(100ms);
+  ASSERT_OK(cluster.write_block(*client, 1));
+  for (const size_t index : {3, 4}) cluster.get_host(index).cut_power();
+  ASSERT_OK(cluster.run(cluster.recover_etcd(cluster.get_host(0))));
+  // A log that opens registers its start, and then publishes its position.
+  std::map<const simulator::Host*, int> commit_counts;
+  std::set<const simulator::Host*> blocked_hosts;
+  cluster.get_etcd().set_commit_hook([&](const simulator::Host& host,
+                                         const meta::Transaction& transaction) {
+    const auto is_log_record = [](const meta::Transaction::Mutation& mutation) {
+      return mutation.key.starts_with("log_nodes/");
+    };
+    if (std::ranges::none_of(transaction.mutations, is_log_record) || ++commit_counts[&host] == 1) {
+      return simulator::CommitFault::none;
+    }
+    blocked_hosts.insert(&host);
+    return simulator::CommitFault::lose_request;
+  });
+  ASSERT_TRUE(cluster.run_until([&] { return blocked_hosts.size() == 3; }));
+  cluster.get_etcd().lose_data();
+  cluster.get_etcd().set_commit_hook({});
+  cluster.run_for(5s);
+  ASSERT_OK(cluster.run(cluster.recover_etcd(cluster.get_host(0))));
+  ASSERT_OK(cluster.write_block(*client, 2));
+  EXPECT_OK(cluster.check_blocks(*client, 3));
+}
+
+// The journals of nodes 1 and 2 lack the fold of block 1. With loses_restarts, they also lack a
+// restart of each other node, and the log has a later write. Those three nodes miss the forced
+// recovery, and return after it.
+Result<std::unique_ptr<nbd::NbdClient>> force_stale_recovery(RecoveryCluster& cluster,
+                                                             bool loses_restarts = false) {
+  VARVE_ASSIGN_OR_RETURN(auto client, cluster.connect_to_disk("a"));
+  VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 0));
+  cluster.run_for(30s);
+  for (const size_t index : {0, 1})
+    cluster.get_etcd().block_change_streams(cluster.get_host(index), true);
+  VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 1));
+  cluster.run_for(30s);
+  if (loses_restarts) {
+    for (const size_t index : {2, 3, 4}) {
+      cluster.get_host(index).cut_power();
+      cluster.start_node_if_stopped(cluster.get_host(index));
+      cluster.run_for(15s);
+    }
+    VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 2));
+  }
+  cluster.get_etcd().lose_data();
+  for (const size_t index : {2, 3, 4}) cluster.get_host(index).cut_power();
+  for (const size_t index : {0, 1})
+    cluster.get_etcd().block_change_streams(cluster.get_host(index), false);
+  simulator::Host& host = cluster.get_host(0);
+  EXPECT_TRUE(absl::IsFailedPrecondition(cluster.run(cluster.recover_etcd(host)).status()));
+  VARVE_ASSIGN_OR_RETURN(
+      const meta::RecoverResponse response,
+      cluster.run(cluster.recover_etcd(host, /*is_confirmed=*/true, /*is_forced=*/true)));
+  EXPECT_THAT(response.excess_missing_node_ids(), testing::ElementsAre(3, 4, 5));
+  EXPECT_GT(response.journals(0).seen_revision(), response.journals(0).revision());
+  for (const size_t index : {2, 3, 4}) cluster.start_node_if_stopped(cluster.get_host(index));
+  cluster.run_for(30s);
+  return client;
+}
+
+// A log that continues after the dropped batches of a lost fold has a gap, as after a loss of
+// nodes.
+Status accept_losses(RecoveryCluster& cluster) {
+  admin::Query query;
+  query.mutable_list_lost_streams();
+  VARVE_ASSIGN_OR_RETURN(const auto response,
+                         cluster.run(cluster.get_admin().run_query(query), 2min));
+  if (response.lost_streams().empty()) return {};
+  admin::Change change;
+  admin::AcceptLosses& losses = *change.mutable_accept_losses();
+  for (const admin::LostStream& stream : response.lost_streams())
+    losses.add_stream_ids(stream.id());
+  losses.set_are_hosts_off(true);
+  losses.set_suffix("");
+  return cluster.run(cluster.apply_change(change), 2min);
+}
+
+// Without the rule, the client continues in about three of four seeds.
+TEST(EtcdRecoveryTest, ForcedRecoveryFencesEveryClient) {
+  expect_rule_is_necessary("disk.forced_recovery_fences_attachments", "continues", []() -> Status {
+    for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(6); ++seed) {
+      RecoveryCluster cluster(seed);
+      VARVE_ASSIGN_OR_RETURN(const auto client, force_stale_recovery(cluster));
+      if (cluster.write_block(*client, 3).ok())
+        return absl::InternalError("a client continues on a disk that may lack its write");
+      VARVE_RETURN_IF_ERROR(accept_losses(cluster));
+      VARVE_ASSIGN_OR_RETURN(const auto new_client, cluster.connect_to_disk("a"));
+      VARVE_RETURN_IF_ERROR(cluster.check_blocks(*new_client, 1));
+    }
+    return {};
+  });
+}
+
+TEST(EtcdRecoveryTest, ForcedRecoverySuspendsCollectionUntilItIsConfirmed) {
+  expect_rule_is_necessary("meta.forced_recovery_awaits_confirmation", "ran", []() -> Status {
+    RecoveryCluster cluster(get_first_seed());
+    VARVE_RETURN_IF_ERROR(force_stale_recovery(cluster).status());
+    VARVE_RETURN_IF_ERROR(accept_losses(cluster));
+    const Status status = cluster.collect_garbage();
+    if (status.ok()) return absl::InternalError("a collection ran before the confirmation");
+    EXPECT_THAT(std::string(status.message()), testing::HasSubstr("recover --confirm"));
+    admin::Change change;
+    change.mutable_confirm_recovery();
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.apply_change(change)));
+    return cluster.collect_garbage();
+  });
+}
+
+TEST(EtcdRecoveryTest, ClusterBecomesHealthyAfterAForcedRecoveryFromAStaleJournal) {
+  for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(3); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    RecoveryCluster cluster(seed);
+    ASSERT_OK(force_stale_recovery(cluster, /*loses_restarts=*/true).status());
+    ASSERT_OK(accept_losses(cluster));
+    admin::Change change;
+    change.mutable_confirm_recovery();
+    ASSERT_OK(cluster.run(cluster.apply_change(change)));
+    const auto client = cluster.connect_to_disk("a");
+    ASSERT_OK(client.status());
+    for (uint64_t index = 1; index < 5; ++index) ASSERT_OK(cluster.write_block(**client, index));
+    cluster.run_for(2min);
+    EXPECT_OK(cluster.run(cluster.check_health()));
+    EXPECT_OK(cluster.collect_garbage());
+    cluster.restart_all_nodes();
+    EXPECT_OK(cluster.check_blocks(**client, 5));
+  }
+}
+
 // Three nodes are rolled back while they restart, so no remaining node has the last write.
 TEST(EtcdRecoveryTest, LogThatIsRolledBackDuringTheRestartProvesNoAbsence) {
   expect_rule_is_necessary("log.handover_checks_position", "is wrong", []() -> Status {

@@ -179,9 +179,10 @@ Task<Status> NodeCluster::apply_change(admin::Change change) {
 }
 
 Task<Result<meta::RecoverResponse>> NodeCluster::recover_etcd(simulator::Host& host,
-                                                              bool is_confirmed) {
+                                                              bool is_confirmed, bool is_forced) {
   meta::RecoverRequest request;
   request.set_is_confirmed(is_confirmed);
+  request.set_is_forced(is_forced);
   for (const auto* node_host : node_hosts_) {
     const meta::NodeRecord record = make_node_record(get_node_id(*node_host), *node_host);
     (*request.mutable_control_addresses())[record.id()] = record.control_address();

@@ -45,7 +45,8 @@ class NodeCluster : public simulator::Simulator {
   Task<Status> scrub();
   Task<Status> apply_change(admin::Change change);
   // Like `varve cluster recover`, through host. A refusal is kFailedPrecondition.
-  Task<Result<meta::RecoverResponse>> recover_etcd(simulator::Host& host, bool is_confirmed = true);
+  Task<Result<meta::RecoverResponse>> recover_etcd(simulator::Host& host, bool is_confirmed = true,
+                                                   bool is_forced = false);
   // The next processes of host reach only an etcd that knows of no recovery.
   void hide_recoveries(const simulator::Host& host) { hosts_of_former_etcd_.insert(&host); }
 

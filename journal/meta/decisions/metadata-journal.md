@@ -21,7 +21,7 @@ So the copy must be exact. [The architecture](../../../docs/architecture.md#the-
 | When do nodes restart? | At the seal, which would end the coordinator too. | When the count is published. Attached disks work until then. |
 | Which keys are restored? | All but those of the open collection cycle. | All, in the order of their revisions. The new revision of `gc/epoch` ends the cycle, as a crash between its first two commits would, and the report of damage survives. New keys need no change here. |
 
-A forced recovery without enough nodes was planned, with fenced attachments and suspended grants, expiry and collection. It is not built: the command refuses, and names the missing nodes.
+Without enough nodes the command refuses, unless it is [forced](forced-recovery.md).
 
 ## Cost
 

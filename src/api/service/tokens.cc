@@ -7,6 +7,7 @@
 #include "base/parse.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/projects.h"
+#include "meta/forced_recovery.h"
 
 namespace varve::api {
 namespace {
@@ -93,6 +94,11 @@ Task<Result<disk::TokenRecord>> TokenChecker::find_token(std::string text) {
                                 context_.meta, disk::get_token_key(parts[1], parts[2]), mode));
   // The time that this comparison takes tells only about the hash.
   if (!token.exists() || token.value.token_hash() != hash) co_return make_invalid_token_error();
+  if (const Status status =
+          co_await meta::check_recovery_is_confirmed(context_.meta, token.revision);
+      !status.ok()) {
+    co_return absl::UnavailableError(status.message());
+  }
   tokens_by_hash_[hash] = {token.value, now};
   co_return std::move(token.value);
 }

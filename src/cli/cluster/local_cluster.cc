@@ -22,6 +22,8 @@ constexpr Duration start_timeout = 120s;
 constexpr Duration stop_timeout = 60s;
 // How long a cluster that already serves may take to become healthy, for example while it repairs.
 constexpr Duration health_grace_period = 2s;
+// A cluster that resumes has a ready node after this time, unless something is wrong.
+constexpr Duration etcd_check_delay = 3s;
 constexpr const char* gateway_process_name = "gateway";
 
 Result<node::HostFile> lock_cluster(const node::Path& directory) {
@@ -125,6 +127,9 @@ class ClusterStarter {
     const ProgressLine progress("Starting the cluster");
     const MonotonicTime deadline = session.runtime.get_monotonic_time() + start_timeout;
     MonotonicTime grace_deadline = MonotonicTime::max();
+    MonotonicTime etcd_check_time = etcd_.has_node_data()
+                                        ? session.runtime.get_monotonic_time() + etcd_check_delay
+                                        : MonotonicTime::max();
     while (true) {
       // Repeated, because a process that was just killed holds its lock for a moment.
       VARVE_CO_RETURN_IF_ERROR(co_await start_stopped_members());
@@ -137,6 +142,13 @@ class ClusterStarter {
         if (status.health() == "ok" || now > grace_deadline) {
           VARVE_CO_RETURN_IF_ERROR(co_await start_gateway(session.runtime, deadline));
           co_return status;
+        }
+      }
+      if (now > etcd_check_time) {
+        etcd_check_time = MonotonicTime::max();
+        if (co_await etcd_.lacks_cluster_keys()) {
+          co_return absl::FailedPreconditionError(
+              "etcd is empty, although the nodes have data; run `varve cluster recover`");
         }
       }
       if (now > deadline) {

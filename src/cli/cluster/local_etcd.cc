@@ -100,6 +100,12 @@ Task<Status> LocalEtcd::start_empty_members() {
   co_return co_await start_initial_members(std::move(indexes));
 }
 
+Task<bool> LocalEtcd::lacks_cluster_keys() {
+  const Result<std::string> keys =
+      co_await run_etcdctl({"get", "/varve/", "--prefix", "--keys-only", "--limit=1"});
+  co_return keys.ok() && !absl::StrContains(*keys, "/varve/");
+}
+
 Task<Status> LocalEtcd::start_initial_members(std::vector<size_t> member_indexes) {
   for (const size_t index : member_indexes) {
     VARVE_CO_RETURN_IF_ERROR(co_await start_member(index, members_, /*is_joining=*/false));

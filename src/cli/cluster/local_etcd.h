@@ -20,11 +20,13 @@ class LocalEtcd {
   // Starts all members as a new etcd cluster without keys. Their former data is renamed.
   // Precondition: none is running.
   Task<Status> start_empty_members();
+  bool has_node_data() const;
+  // False also if etcd does not respond.
+  Task<bool> lacks_cluster_keys();
 
  private:
   node::Path get_directory(size_t member_index) const;
   bool has_data(size_t member_index) const;
-  bool has_node_data() const;
   Task<Status> start_member(size_t member_index, std::vector<EtcdMember> members, bool is_joining);
   Task<Status> start_initial_members(std::vector<size_t> member_indexes);
   Task<Status> replace_members(std::vector<size_t> member_indexes);

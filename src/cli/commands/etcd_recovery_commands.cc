@@ -1,10 +1,12 @@
 // `varve cluster reset-etcd` and `varve cluster recover`, for the loss of etcd.
 
+#include <fmt/ranges.h>
+
 #include "cli/cluster/etcd_config.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/command.h"
 #include "cli/output.h"
-#include "meta/journal/journal_protocol.h"
+#include "meta/journal/recovery_plan.h"
 #include "rpc/rpc_client.h"
 #include "runtime/combinators.h"
 
@@ -18,6 +20,8 @@ constexpr Duration restart_timeout = 60s;
 
 struct RecoverArguments {
   bool is_confirmed = false;
+  bool is_forced = false;
+  bool confirms_forced_recovery = false;
 };
 
 // Returns the control address of the node that responds first.
@@ -48,11 +52,12 @@ Task<Status> wait_until_unresponsive(rpc::RpcClient& rpc, std::string address) {
   }
 }
 
-Task<Result<meta::RecoverResponse>> request_recovery(Session& session, bool is_confirmed) {
+Task<Result<meta::RecoverResponse>> request_recovery(Session& session, RecoverArguments arguments) {
   rpc::RpcClient rpc(session.runtime, session.tls, {.cluster_id = session.config.cluster_id});
   VARVE_CO_ASSIGN_OR_RETURN(const std::string address, co_await select_coordinator(session, rpc));
   meta::RecoverRequest request;
-  request.set_is_confirmed(is_confirmed);
+  request.set_is_confirmed(arguments.is_confirmed);
+  request.set_is_forced(arguments.is_forced);
   for (const node::NodeConfig& node : session.config.nodes)
     (*request.mutable_control_addresses())[get_value(node.id)] =
         node.get_address(node::Service::control);
@@ -72,11 +77,11 @@ Task<Result<meta::RecoverResponse>> request_recovery(Session& session, bool is_c
 }
 
 // An election or a slow device can make a working etcd miss one probe.
-Task<Status> check_etcd_is_unused(Session& session) {
+Task<Status> check_etcd_is_unused(Session& session, bool is_forced = false) {
   const MonotonicTime deadline = session.runtime.get_monotonic_time() + min_outage_duration;
   for (; session.runtime.get_monotonic_time() < deadline; co_await sleep_for(1s)) {
     const Result<meta::RecoverResponse> response =
-        co_await request_recovery(session, /*is_confirmed=*/false);
+        co_await request_recovery(session, {.is_forced = is_forced});
     // The nodes need not run yet.
     if (is_transient_error(response.status())) break;
     VARVE_CO_RETURN_IF_ERROR(response);
@@ -126,20 +131,51 @@ void print_journals(const meta::RecoverResponse& response) {
   print_table(rows);
 }
 
+std::string describe_possible_loss(const meta::RecoverResponse& response) {
+  const meta::JournalDescription& source = *std::ranges::find(
+      response.journals(), response.source_node_id(), &meta::JournalDescription::node_id);
+  meta::JournalDescription seen = source;
+  for (const meta::JournalDescription& journal : response.journals())
+    seen.set_revision(std::max(seen.revision(), journal.seen_revision()));
+  seen.set_recovery_count(get_value(meta::get_recovery_count(meta::Revision{seen.revision()})));
+  return fmt::format(
+      "The journal of node {} ends at revision {}, and the responding nodes have seen revision "
+      "{}{}. "
+      "The missing nodes [{}] may have had later changes. These can be lost:\n"
+      "- the last changes of disks, snapshots, projects and nodes;\n"
+      "- the last revocations of grants, tokens and credentials;\n"
+      "- the last acknowledged writes of any disk, whose sequence numbers are then used again.",
+      source.node_id(), get_etcd_revision(source), get_etcd_revision(seen),
+      seen.recovery_count() == source.recovery_count() ? "" : " after a later recovery",
+      fmt::join(response.excess_missing_node_ids(), ", "));
+}
+
+Task<Status> run_confirmation(Session& session) {
+  admin::Change change;
+  change.mutable_confirm_recovery();
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await run_with_progress("Confirming", session.admin.apply_change(change)));
+  print_result(session.is_json, {{"confirmed", true}},
+               "Grants, tokens, expiry and collection are in force.");
+  co_return Status();
+}
+
 Task<Status> run_recover(Session& session, const RecoverArguments& arguments) {
+  if (arguments.confirms_forced_recovery) co_return co_await run_confirmation(session);
   if (arguments.is_confirmed) {
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await run_with_progress("Asking the nodes", check_etcd_is_unused(session)));
+    VARVE_CO_RETURN_IF_ERROR(co_await run_with_progress(
+        "Asking the nodes", check_etcd_is_unused(session, arguments.is_forced)));
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::RecoverResponse response,
       co_await run_with_progress(arguments.is_confirmed ? "Rebuilding etcd" : "Asking the nodes",
-                                 request_recovery(session, arguments.is_confirmed)));
+                                 request_recovery(session, arguments)));
   if (!session.is_json) print_journals(response);
   if (!response.refusal().empty()) co_return absl::FailedPreconditionError(response.refusal());
   Json result{{"nodes", convert_journals_to_json(response)},
               {"source_node", response.source_node_id()},
-              {"recovered", arguments.is_confirmed}};
+              {"recovered", arguments.is_confirmed},
+              {"may_lose_changes", meta::may_lose_changes(response)}};
   std::string text = fmt::format(
       "\nThe journal of node {} has every acknowledged change. --yes writes it to etcd, and "
       "restarts the nodes.",
@@ -151,6 +187,16 @@ Task<Status> run_recover(Session& session, const RecoverArguments& arguments) {
     result["health"] = health;
     text = fmt::format("\nRebuilt etcd from the journal of node {}. The health is {}.",
                        response.source_node_id(), health);
+  }
+  if (meta::may_lose_changes(response)) {
+    text = fmt::format(
+        "\n{}\n{}", describe_possible_loss(response),
+        arguments.is_confirmed
+            ? text +
+                  "\nEvery attachment is fenced. Grants, tokens, expiry and collection are "
+                  "suspended until `varve cluster recover --confirm`."
+            : "\nPower off the missing nodes and the former etcd members first. --force --yes then "
+              "rebuilds etcd, restarts the nodes, and fences every attachment.");
   }
   print_result(session.is_json, result, text);
   co_return Status();
@@ -204,8 +250,15 @@ void add_etcd_recovery_commands(CommandLine& command_line, CLI::App& cluster_gro
       {"recover", "Rebuild a lost etcd from the metadata journal on the nodes",
        "varve cluster recover --yes"},
       run_recover);
-  app.add_flag("--yes", arguments.is_confirmed,
-               "Rebuild etcd and restart the nodes, instead of only describing the journals");
+  auto* yes =
+      app.add_flag("--yes", arguments.is_confirmed,
+                   "Rebuild etcd and restart the nodes, instead of only describing the journals");
+  auto* force =
+      app.add_flag("--force", arguments.is_forced,
+                   "Accept more missing nodes than is safe, which can lose changes and writes");
+  app.add_flag("--confirm", arguments.confirms_forced_recovery,
+               "After --force, let grants, tokens, expiry and collection resume")
+      ->excludes(yes, force);
 }
 
 }  // namespace varve::cli

@@ -13,6 +13,7 @@
 #include "history/expiry.h"
 #include "history/history_queries.h"
 #include "history/stored_merge.h"
+#include "meta/forced_recovery.h"
 #include "meta/gc_epoch.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
@@ -192,6 +193,8 @@ Task<Status> maintain_stream(ServerContext& context, const log::StreamRecord& st
 Task<Result<CatalogSnapshot>> begin_pass(ServerContext& context, ExpiryPass& pass) {
   VARVE_CO_ASSIGN_OR_RETURN(pass.gc_epoch, co_await meta::read_gc_epoch(context.meta));
   VARVE_CO_ASSIGN_OR_RETURN(CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await meta::check_recovery_is_confirmed(context.meta, catalog.revision));
   for (const auto& [record, revision] : catalog.disks) {
     if (record.is_image()) pass.live_image_ids.insert(record.id());
   }

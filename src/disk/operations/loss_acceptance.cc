@@ -99,7 +99,7 @@ Task<Result<std::optional<DiskRecord>>> drop_lost_handover(ServerContext& contex
                                   BatchNumber{entries.last_batch()}, context.options.stream));
     if (!last_intact_batch) continue;
     entries.set_last_batch(get_value(*last_intact_batch));
-    record.set_loss_epoch(record.epoch() + 1);
+    record.set_loss_epoch(std::max(record.loss_epoch(), record.epoch() + 1));
     co_return record;
   }
   co_return std::nullopt;

@@ -189,7 +189,7 @@ Task<Result<std::shared_ptr<OwnedDisk>>> DiskAcquirer::load_disk(VersionedDisk r
     fenced_stream.set_epoch(record.value.epoch());
   }
   record.value.set_head(serialize_hash(head_hash));
-  record.value.set_epoch(record.value.epoch() + 1);
+  record.value.set_epoch(std::max(record.value.epoch() + 1, record.value.loss_epoch()));
   record.value.clear_fenced_streams();
   record.value.clear_is_handed_over();
 

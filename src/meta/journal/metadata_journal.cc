@@ -162,6 +162,7 @@ Task<Result<JournalDescription>> MetadataJournal::handle_describe(DescribeJourna
   if (!saved_seal_.has_joined && is_rule_enforced("meta.empty_node_counts_as_missing"))
     description.set_loss("its directories are new");
   if (is_journal_excluded_) description.set_loss("it runs without the device of its journal");
+  description.set_seen_revision(get_value(services_.floor.get_progress().revision));
   description.set_uses_etcd(co_await probe_etcd());
   JournalContents contents = co_await read_newest_journal();
   if (!contents.damage.ok())
@@ -201,7 +202,8 @@ Task<Result<JournalEntries>> MetadataJournal::handle_read(ReadJournalRequest req
 
 Task<Result<RecoverResponse>> MetadataJournal::handle_recover(RecoverRequest request) {
   rpc::RpcClient rpc(services_.runtime, services_.tls, {.cluster_id = services_.cluster_id});
-  RecoveryServices services{rpc, *record_store_, services_.create_recovered_store};
+  RecoveryServices services{rpc, *record_store_, services_.create_recovered_store,
+                            services_.revoke_attachments};
   co_return co_await recover_etcd(std::move(services), std::move(request));
 }
 

@@ -24,6 +24,7 @@ class MetadataJournal {
     std::string cluster_id;
     std::function<std::unique_ptr<MetaStore>()> create_record_store;  // See recovery_record.h.
     RecoveredStoreFactory create_recovered_store;
+    AttachmentRevoker revoke_attachments = {};
   };
 
   // The first of data_directories gets the journal.

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "meta/forced_recovery.h"
 #include "meta/journal/recovery_plan.h"
 #include "meta/journal/recovery_record.h"
 #include "meta/transaction_runner.h"
@@ -14,6 +15,8 @@ namespace {
 
 constexpr Duration node_timeout = 10s;
 constexpr Duration etcd_timeout = 20s;
+// The missing nodes of a forced recovery may have used counts of which no other node knows.
+constexpr uint32_t forced_count_margin = 16;
 constexpr size_t max_keys_per_transaction = 100;
 // Each transaction of an import compares and replaces this key. So all are applied in one etcd, and
 // no delayed copy of one can replace a later value.
@@ -43,6 +46,8 @@ class RecoveryCoordinator {
       known_count = std::max({known_count, RecoveryCount{journal.sealed_count()},
                               RecoveryCount{journal.recovery_count()}});
     }
+    if (may_lose_changes(plan))
+      known_count = RecoveryCount{get_value(known_count) + forced_count_margin};
     // This also shows that etcd accepts writes, before the seals, which cannot be undone.
     VARVE_CO_ASSIGN_OR_RETURN(
         const RecoveryCount count,
@@ -55,7 +60,7 @@ class RecoveryCoordinator {
                  count, source.node_id(), source.revision(), source.key_count());
     if (!is_rule_enforced("meta.recovery_is_published_last"))
       VARVE_CO_RETURN_IF_ERROR(co_await publish_recovery_count(services_.record_store, count));
-    VARVE_CO_RETURN_IF_ERROR(co_await import_keys(source, count));
+    VARVE_CO_RETURN_IF_ERROR(co_await import_keys(source, count, may_lose_changes(plan)));
     VARVE_CO_RETURN_IF_ERROR(
         co_await run_on_new_etcd(publish_recovery_count(services_.record_store, count)));
     plan.set_recovery_count(get_value(count));
@@ -100,7 +105,7 @@ class RecoveryCoordinator {
   }
 
   // The keys keep the order of their revisions.
-  Task<Status> import_keys(const JournalDescription& source, RecoveryCount count) {
+  Task<Status> import_keys(const JournalDescription& source, RecoveryCount count, bool is_forced) {
     VARVE_CO_ASSIGN_OR_RETURN(const std::unique_ptr<MetaStore> store,
                               services_.create_recovered_store(count));
     ReadJournalRequest request;
@@ -122,13 +127,19 @@ class RecoveryCoordinator {
           size = 0;
         }
         size += entry_size;
-        if (entry.key() != import_progress_key)
-          transaction.mutations.push_back({entry.key(), entry.value()});
+        if (entry.key() == import_progress_key) continue;
+        VARVE_CO_ASSIGN_OR_RETURN(std::string value,
+                                  is_forced && services_.revoke_attachments
+                                      ? services_.revoke_attachments(entry.key(), entry.value())
+                                      : entry.value());
+        transaction.mutations.push_back({entry.key(), std::move(value)});
       }
       VARVE_CO_RETURN_IF_ERROR(co_await commit_keys(*store, std::move(transaction)));
       index += page.entries_size();
     }
-    co_return Status();
+    Transaction suspension;
+    if (is_forced) suspension.mutations.push_back({unconfirmed_recovery_key, "1"});
+    co_return co_await commit_keys(*store, std::move(suspension));
   }
 
   Task<Status> commit_keys(MetaStore& store, Transaction transaction) {

@@ -23,6 +23,15 @@ std::string describe_other_history(const JournalDescription& newest,
   return {};
 }
 
+void refuse_if_etcd_is_in_use(RecoverResponse& plan, size_t node_count) {
+  const size_t user_count =
+      std::ranges::count(plan.journals(), true, &JournalDescription::uses_etcd);
+  if (2 * user_count <= node_count) return;
+  plan.set_is_etcd_in_use(true);
+  plan.set_refusal(
+      fmt::format("etcd needs no recovery: {} of {} nodes are using it", user_count, node_count));
+}
+
 }  // namespace
 
 JournalPosition get_position(const JournalDescription& journal) {
@@ -66,15 +75,9 @@ RecoverResponse plan_recovery(const RecoverRequest& request, const JournalsByNod
     }
     if (!journal.loss().empty()) missing_ids.push_back(id);
   }
-  const size_t etcd_user_count =
-      std::ranges::count(plan.journals(), true, &JournalDescription::uses_etcd);
   if (newest != nullptr) plan.set_source_node_id(newest->node_id());
-  if (2 * etcd_user_count > ids.size()) {
-    plan.set_is_etcd_in_use(true);
-    plan.set_refusal(fmt::format("etcd needs no recovery: {} of {} nodes are using it",
-                                 etcd_user_count, ids.size()));
-    return plan;
-  }
+  refuse_if_etcd_is_in_use(plan, ids.size());
+  if (plan.is_etcd_in_use()) return plan;
   if (newest == nullptr) {
     plan.set_refusal(
         "no responding node has a metadata journal, which begins at cluster version 3");
@@ -86,9 +89,15 @@ RecoverResponse plan_recovery(const RecoverRequest& request, const JournalsByNod
       std::min(get_required_copy_count(newest->nodes_size()) - 1, (ids.size() - 1) / 2);
   if (plan.refusal().empty() && missing_ids.size() > max_missing_count &&
       is_rule_enforced("meta.recovery_needs_all_but_two_nodes")) {
+    plan.mutable_excess_missing_node_ids()->Add(missing_ids.begin(), missing_ids.end());
+    if (request.is_forced()) {
+      refuse_if_etcd_is_in_use(plan, ids.size() - missing_ids.size());
+      return plan;
+    }
     plan.set_refusal(fmt::format(
         "nodes [{}] are missing, and at most {} may be, since they could have the only copies of "
-        "the last changes; start them with their data directories",
+        "the last changes; start them with their data directories, or if those are gone for good, "
+        "see what --force would lose",
         fmt::join(missing_ids, ", "), max_missing_count));
     std::erase_if(missing_ids, [&](uint32_t id) {
       return std::ranges::count(newest->nodes(), id, &NodeRecord::id) > 0;

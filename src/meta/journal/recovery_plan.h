@@ -17,4 +17,8 @@ const JournalDescription* find_newest_journal(const JournalsByNode& journals);
 // joined. The result has no recovery_count.
 RecoverResponse plan_recovery(const RecoverRequest& request, const JournalsByNode& journals);
 
+inline bool may_lose_changes(const RecoverResponse& plan) {
+  return !plan.excess_missing_node_ids().empty();
+}
+
 }  // namespace varve::meta
