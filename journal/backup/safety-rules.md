@@ -17,3 +17,6 @@ A row without a rule continues the one above it.
 | An object is authentic only under its own key name. | `backup.key_depends_on_object_name` | `backup`: `RefusesARenamedObject` | [bucket-format](decisions/bucket-format.md) |
 | A disk gets its name only once it is complete. | `backup.only_complete_disk_is_published` | `backup`: `ADamagedPackYieldsNoDisk` | [bucket-format](decisions/bucket-format.md) |
 | A standby records a point only after all of its writes. | `backup.tag_follows_complete_point` | `backup`: `RepeatsAnInterruptedUpdate` | [bucket-format](decisions/bucket-format.md) |
+| A clone commits its image's layers only while the image's point has them. | `backup.image_base_is_still_committed` | `backup`: `AnImageThatExpiresDuringTheUploadIsNoBase` | [shards-and-clones](decisions/shards-and-clones.md) |
+| A standby with an earlier copy of a clone applies the image's layers. | `backup.standby_applies_image_layers` | `backup`: `AStandbyWithAnEarlierCopyAppliesTheImagesLayers` | [shards-and-clones](decisions/shards-and-clones.md) |
+| A shard drops a live disk only once another has a newer point. | `backup.moving_disk_keeps_its_point` | `backup`: `ADiskThatChangesItsShardIsInTheBackupThroughout` | [shards-and-clones](decisions/shards-and-clones.md) |

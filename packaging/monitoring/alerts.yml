@@ -101,6 +101,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: The backup or standby at {{ $labels.instance }} no longer reports.
+      - alert: VarveBackupLacksShard
+        expr: >-
+          count by (job) (count by (job, shard) (varve_backup_saved_timestamp_seconds))
+          < max by (job) (varve_backup_shards)
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: No process serves some shards of the backup or standby of job {{ $labels.job }}.
       - alert: VarveBackupErrors
         expr: varve_backup_failed_rounds_total > varve_backup_failed_rounds_total offset 1h
         labels: {severity: ticket}

@@ -78,3 +78,15 @@ tests:
       - expr: count by (alertname) (ALERTS{alertname=~"VarveBackup.*",alertstate="firing"})
         eval_time: 95m
         exp_samples: [{labels: '{alertname="VarveBackupStopped"}', value: 1}]
+
+  - name: the second of two shards gets a process at minute 10
+    interval: 1m
+    input_series:
+      - {series: 'varve_backup_shards{job="b",instance="a"}', values: 2x20}
+      - {series: 'varve_backup_saved_timestamp_seconds{job="b",instance="a",shard="0"}', values: 0+60x20}
+      - {series: 'varve_backup_saved_timestamp_seconds{job="b",instance="c",shard="1"}', values: _x10 600+60x10}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertname=~"VarveBackup.*",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{alertname="VarveBackupLacksShard"}', value: 1}]
+      - {expr: 'ALERTS{alertname=~"VarveBackup.*"}', eval_time: 15m, exp_samples: []}

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "backup/shards.h"
 #include "base/parse.h"
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
@@ -88,23 +89,25 @@ Task<Status> BackupWriter::run_round(bool waits_for_all) {
   const MonotonicTime deadline =
       runtime.get_monotonic_time() + Duration(state_.header.settings().interval_ns()) / 2;
   const WallTime catalog_time = runtime.get_wall_time();
-  VARVE_CO_ASSIGN_OR_RETURN(const SourceCatalog catalog, co_await source_.read_catalog());
+  VARVE_CO_ASSIGN_OR_RETURN(SourceCatalog catalog, co_await source_.read_catalog());
+  co_await find_moving_disks(select_shard_disks(catalog, state_.header.settings()));
   update_progress(catalog, catalog_time);
   // A disk whose upload has outlasted the last round can then begin its next one in this round.
   Status status = remove_ended_uploads();
   if (std::ranges::any_of(work_->uploads,
                           [](const Upload& upload) { return upload.status.has_value(); }))
     VARVE_CO_RETURN_IF_ERROR(co_await commit_changes(catalog));
-  begin_uploads(catalog);
+  auto waiting_units = begin_uploads(partition_disks(catalog));
   begin_index();
-  while (!work_->tasks.empty() && (waits_for_all || runtime.get_monotonic_time() < deadline)) {
-    // While the bucket fails, uploads wait for their packs without an end.
-    VARVE_CO_RETURN_IF_ERROR(waits_for_all ? work_->packs.get_upload_status() : Status());
-    co_await has_task_ended_.wait_until(waits_for_all ? runtime.get_monotonic_time() + 1s
-                                                      : deadline);
+  while (true) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await wait_for_uploads(waits_for_all ? std::nullopt : std::optional(deadline)));
+    status.Update(remove_ended_uploads());
+    VARVE_CO_RETURN_IF_ERROR(co_await commit_changes(catalog));
+    if (waiting_units.empty() || (!waits_for_all && runtime.get_monotonic_time() >= deadline))
+      break;
+    waiting_units = begin_uploads(std::move(waiting_units));
   }
-  status.Update(remove_ended_uploads());
-  VARVE_CO_RETURN_IF_ERROR(co_await commit_changes(catalog));
   if (waits_for_all) co_await work_->tasks.wait_until_empty();
   status.Update(work_->packs.get_upload_status());
   status.Update(std::exchange(work_->maintenance_error, {}));
@@ -118,6 +121,45 @@ Task<Status> BackupWriter::run_round(bool waits_for_all) {
     }
   }
   co_return status;
+}
+
+Task<Status> BackupWriter::wait_for_uploads(std::optional<MonotonicTime> deadline) {
+  Runtime& runtime = Runtime::get_current();
+  while (!work_->tasks.empty() && (!deadline || runtime.get_monotonic_time() < *deadline)) {
+    // While the bucket fails, uploads wait for their packs without an end.
+    if (!deadline) VARVE_CO_RETURN_IF_ERROR(work_->packs.get_upload_status());
+    co_await has_task_ended_.wait_until(deadline.value_or(runtime.get_monotonic_time() + 1s));
+  }
+  co_return Status();
+}
+
+Task<> BackupWriter::find_moving_disks(std::map<uint64_t, uint32_t> other_shards) {
+  work_->moving_disk_ids.clear();
+  if (!is_rule_enforced("backup.moving_disk_keeps_its_point")) co_return;
+  auto former_states = std::exchange(work_->other_states, {});
+  for (const auto& [disk_id, shard_index] : other_shards) {
+    if (!state_.points.contains(disk_id)) continue;
+    const auto [entry, is_new] = work_->other_states.try_emplace(shard_index);
+    BackupState& other = entry->second;
+    if (is_new) {
+      other = std::move(former_states[shard_index]);
+      // The writer of that shard reports its errors.
+      (co_await shards_.at(shard_index)->update_state(other)).IgnoreError();
+    }
+    // A restore selects the states of all shards by one time, although the writers' clocks differ.
+    const auto point = other.points.find(disk_id);
+    if (point == other.points.end() || !is_newer_point(point->second, state_.points.at(disk_id)) ||
+        make_time(other.header.time_ns()) > Runtime::get_current().get_wall_time()) {
+      work_->moving_disk_ids.insert(disk_id);
+    }
+  }
+}
+
+const format::Point* BackupWriter::find_image_point(const SourceDisk& disk) const {
+  const auto image = state_.points.find(disk.image_id);
+  const bool is_usable = image != state_.points.end() && work_->progress.contains(disk.image_id) &&
+                         !needs_compaction(disk.image_id);
+  return is_usable && !state_.points.contains(disk.disk.id()) ? &image->second : nullptr;
 }
 
 bool BackupWriter::needs_compaction(uint64_t disk_id) const {
@@ -147,7 +189,8 @@ void BackupWriter::update_progress(const SourceCatalog& catalog, WallTime catalo
   catalog_time_ = catalog_time;
 }
 
-void BackupWriter::begin_uploads(const SourceCatalog& catalog) {
+std::vector<std::vector<SourceDisk>> BackupWriter::begin_uploads(
+    std::vector<std::vector<SourceDisk>> units) {
   std::set<uint64_t> busy_ids;
   for (const Upload& upload : work_->uploads) {
     for (const SourceDisk& disk : upload.disks) busy_ids.insert(disk.disk.id());
@@ -156,11 +199,27 @@ void BackupWriter::begin_uploads(const SourceCatalog& catalog) {
   const auto needs_point = [&](const SourceDisk& disk) {
     return has_changed(disk) || needs_compaction(disk.disk.id());
   };
-  for (std::vector<SourceDisk>& disks : partition_disks(catalog)) {
-    if (std::ranges::any_of(disks, is_busy) || std::ranges::none_of(disks, needs_point)) continue;
+  std::erase_if(units, [&](const std::vector<SourceDisk>& disks) {
+    return std::ranges::any_of(disks, is_busy) || std::ranges::none_of(disks, needs_point);
+  });
+  for (const std::vector<SourceDisk>& disks : units) {
+    for (const SourceDisk& disk : disks) busy_ids.insert(disk.disk.id());
+  }
+  const auto waits_for_image = [&](const SourceDisk& disk) {
+    const auto image = work_->progress.find(disk.image_id);
+    return image != work_->progress.end() && !image->second.has_failed &&
+           busy_ids.contains(disk.image_id) && !state_.points.contains(disk.disk.id());
+  };
+  std::vector<std::vector<SourceDisk>> waiting_units;
+  for (std::vector<SourceDisk>& disks : units) {
+    if (std::ranges::any_of(disks, waits_for_image)) {
+      waiting_units.push_back(std::move(disks));
+      continue;
+    }
     work_->uploads.push_back({.disks = std::move(disks), .catalog_time = catalog_time_});
     work_->tasks.spawn(run_upload(work_->uploads.back()));
   }
+  return waiting_units;
 }
 
 Task<> BackupWriter::run_upload(Upload& upload) {
@@ -181,6 +240,11 @@ Task<Status> BackupWriter::upload_cut(Upload& upload) {
     if (const auto base = state_.points.find(disk.disk.id()); base != state_.points.end()) {
       request.base = base->second;
       request.point.set_compacted_index_number(base->second.compacted_index_number());
+      request.point.set_first_generation(base->second.first_generation());
+      request.point.set_image_id(base->second.image_id());
+    } else if (const format::Point* image = find_image_point(disk)) {
+      request.image = *image;
+      upload.image_generations[disk.image_id] = image->generation();
     }
     if (needs_compaction(disk.disk.id())) {
       request.sparse_packs = work_->sparse_packs;
@@ -253,22 +317,32 @@ void BackupWriter::record_progress(const Upload& upload) {
   }
 }
 
+bool BackupWriter::has_committed_bases(const Upload& upload) const {
+  for (size_t index = 0; index < upload.disks.size(); ++index) {
+    const uint64_t disk_id = upload.disks[index].disk.id();
+    if (!work_->progress.contains(disk_id) ||
+        (upload.bases[index] && !state_.points.contains(disk_id))) {
+      return false;
+    }
+  }
+  return !is_rule_enforced("backup.image_base_is_still_committed") ||
+         std::ranges::all_of(upload.image_generations, [&](const auto& image) {
+           const auto point = state_.points.find(image.first);
+           return point != state_.points.end() && point->second.generation() == image.second;
+         });
+}
+
 Status BackupWriter::remove_ended_uploads() {
   Status first_error;
   work_->uploads.remove_if([&](const Upload& upload) {
     if (!upload.status) return false;
-    for (size_t index = 0; index < upload.disks.size(); ++index) {
-      // The disk was deleted during the upload, so an index may have omitted the packs of its base.
-      const uint64_t disk_id = upload.disks[index].disk.id();
-      if (!work_->progress.contains(disk_id) ||
-          (upload.bases[index] && !state_.points.contains(disk_id))) {
-        return true;
-      }
-    }
+    if (!has_committed_bases(upload)) return true;
     if (upload.status->ok()) {
       if (upload.points.empty()) record_progress(upload);
       return upload.points.empty();
     }
+    for (const SourceDisk& member : upload.disks)
+      work_->progress.at(member.disk.id()).has_failed = true;
     const format::Disk& disk = upload.disks.front().disk;
     const bool is_group = !disk.group_name().empty();
     const Status error =
@@ -298,7 +372,8 @@ Task<Status> BackupWriter::commit_changes(const SourceCatalog& catalog) {
   }
   for (const PackId& pack : packs) *manifest.add_packs() = work_->packs.get_entry(pack);
   for (const auto& [disk_id, point] : state_.points) {
-    if (!work_->progress.contains(disk_id)) manifest.add_removed_disk_ids(disk_id);
+    if (!work_->progress.contains(disk_id) && !work_->moving_disk_ids.contains(disk_id))
+      manifest.add_removed_disk_ids(disk_id);
   }
   if (!are_equal(catalog.project_list, state_.project_list))
     *manifest.mutable_project_list() = catalog.project_list;

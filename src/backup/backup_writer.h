@@ -7,14 +7,19 @@
 
 namespace varve::backup {
 
-// Saves the disks of a source in rounds. A round begins an upload for each changed disk or group,
+// Saves the disks of one shard in rounds. A round begins an upload for each changed disk or group,
 // and commits the finished ones in one manifest. The others continue, and join a later manifest.
-// Any number of writers may use one bucket, but they repeat each other's work.
+// Any number of writers may use one shard, but they repeat each other's work.
 // Thread: one event loop.
 class BackupWriter {
  public:
-  BackupWriter(Repository& repository, Source& source, PackWriterOptions options = {})
-      : repository_(repository), source_(source), options_(options) {}
+  // shards has the repository of each shard, by index.
+  BackupWriter(std::vector<Repository*> shards, uint32_t shard_index, Source& source,
+               PackWriterOptions options = {})
+      : shards_(std::move(shards)),
+        repository_(*shards_.at(shard_index)),
+        source_(source),
+        options_(options) {}
 
   // Waits for uploads for at most half the interval or, if waits_for_all, for them and for expiry.
   // Returns the first error of any disk, after it has committed the others.
@@ -32,7 +37,8 @@ class BackupWriter {
     std::vector<SourceDisk> disks;
     WallTime catalog_time;
     std::vector<std::optional<format::Point>> bases;
-    std::vector<format::Point> points;  // Empty if nothing has changed.
+    std::map<uint64_t, uint64_t> image_generations;  // Of the points of images that it begins with.
+    std::vector<format::Point> points;               // Empty if nothing has changed.
     PackSet used_packs;
     std::optional<Status> status;
     bool is_in_manifest = false;  // In Work::pending_manifest.
@@ -40,12 +46,13 @@ class BackupWriter {
   struct DiskProgress {
     std::string saved_token;
     WallTime saved_time;
+    bool has_failed = false;  // Its last upload.
   };
   // What a writer discards when another one has changed the state.
   struct Work {
     explicit Work(BackupWriter& writer)
         : packs(writer.repository_, writer.state_, writer.options_),
-          uploader(writer.repository_, writer.source_, packs) {}
+          uploader(writer.repository_, writer.source_, packs, writer.options_.max_batch_count) {}
 
     PackWriter packs;
     PointUploader uploader;
@@ -53,6 +60,9 @@ class BackupWriter {
     std::shared_ptr<const PackSet> sparse_packs;  // Of the last index.
     std::list<Upload> uploads;
     std::map<uint64_t, DiskProgress> progress;  // For each disk of the last catalog.
+    // The saved disks that belong to another shard, which has no newer point yet.
+    std::set<uint64_t> moving_disk_ids;
+    std::map<uint32_t, BackupState> other_states;  // Of those shards.
     std::optional<EncodedManifest> pending_manifest;
     // Since the preparation of an index began: the packs that manifests have added.
     std::optional<std::map<PackId, format::PackEntry>> packs_after_scan;
@@ -65,7 +75,14 @@ class BackupWriter {
   Task<Status> load_state();
   Status check_may_write() const;
   void update_progress(const SourceCatalog& catalog, WallTime catalog_time);
-  void begin_uploads(const SourceCatalog& catalog);
+  Task<> find_moving_disks(std::map<uint64_t, uint32_t> other_shards);
+  // Each of units is a group's members, or one disk. Returns those that wait for an image's upload.
+  std::vector<std::vector<SourceDisk>> begin_uploads(std::vector<std::vector<SourceDisk>> units);
+  Task<Status> wait_for_uploads(std::optional<MonotonicTime> deadline);
+  // Returns the point with whose layers the first point of disk can begin, or null.
+  const format::Point* find_image_point(const SourceDisk& disk) const;
+  // False if an index may have omitted the packs of a point that upload has begun with.
+  bool has_committed_bases(const Upload& upload) const;
   bool has_changed(const SourceDisk& disk) const;
   bool needs_compaction(uint64_t disk_id) const;
   Task<> run_upload(Upload& upload);
@@ -80,6 +97,7 @@ class BackupWriter {
   void convert_to_index(format::Manifest& manifest) const;
   Task<Status> commit_pending_manifest();
 
+  std::vector<Repository*> shards_;
   Repository& repository_;
   Source& source_;
   PackWriterOptions options_;

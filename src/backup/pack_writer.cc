@@ -41,6 +41,17 @@ Buffer encrypt_pack(const Key& key, const std::vector<Buffer>& frames) {
 
 }  // namespace
 
+PackWriterOptions PackWriterOptions::share_memory(size_t writer_count) {
+  PackWriterOptions options;
+  options.max_uploading_pack_count =
+      std::max<size_t>(2, options.max_uploading_pack_count / writer_count);
+  options.max_pack_size = std::clamp<uint64_t>(2 * options.max_pack_size / writer_count, mebibyte,
+                                               options.max_pack_size);
+  options.max_deduplicated_block_count /= writer_count;
+  options.max_batch_count = std::max<size_t>(1, options.max_batch_count / writer_count);
+  return options;
+}
+
 Task<std::vector<BlockLocation>> PackWriter::store_blocks(BufferChain buffers,
                                                           PackSet& used_packs) {
   std::vector<Buffer> blocks;

@@ -8,9 +8,13 @@
 namespace varve::backup {
 
 struct PackWriterOptions {
+  // Returns the options with which writer_count writers in one process take the memory of one.
+  static PackWriterOptions share_memory(size_t writer_count);
+
   uint64_t max_pack_size = 64 * mebibyte;
   size_t max_uploading_pack_count = 6;
   size_t max_deduplicated_block_count = 1'800'000;  // 90 MB.
+  size_t max_batch_count = 32;                      // Each reads up to 5 MiB from the source.
 };
 
 // Appends the frames of all disks to one pack, and uploads each pack until that succeeds. Callers

@@ -6,7 +6,7 @@
 namespace varve::backup {
 
 // Makes disk equal to point. If base_generation is absent, the disk is all zeros. Otherwise it has
-// the earlier point of that generation, apart from blocks that points up to this one have changed.
+// the extents of point up to that generation, and any contents elsewhere.
 Task<Status> download_point(Repository& repository, format::Point point,
                             std::optional<uint64_t> base_generation, DiskWriter& disk);
 

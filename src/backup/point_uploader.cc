@@ -67,6 +67,13 @@ Task<Result<format::Point>> PointUploader::upload_point(PointRequest request, Pa
     *point.mutable_layers() = base->layers();
     co_return point;
   }
+  if (request.image) {
+    base = std::move(request.image);
+    point.set_first_generation(point.generation());
+    point.set_image_id(base->disk().id());
+    slot = {};
+    slot = co_await clone_point_slots_.acquire();
+  }
   // Only committed layers are merged, since their pages must be read from the bucket.
   LayerList layers = base ? get_layers(*base) : LayerList();
   const size_t first_index =
@@ -84,10 +91,8 @@ Task<Result<format::Point>> PointUploader::upload_point(PointRequest request, Pa
     slot = {};
     slot = co_await first_point_slots_.acquire();
   }
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const std::unique_ptr<SourceState> state,
-      co_await source_.open_state(point.disk(), point.sequence(),
-                                  base ? std::optional(base->sequence()) : std::nullopt));
+  VARVE_CO_ASSIGN_OR_RETURN(const std::unique_ptr<SourceState> state,
+                            co_await source_.open_state(point, base));
   Upload upload{*state, point.generation(), used_packs, std::move(layers)};
   if (base && request.sparse_packs != nullptr) {
     VARVE_CO_RETURN_IF_ERROR(

@@ -9,6 +9,8 @@ namespace varve::backup {
 struct PointRequest {
   format::Point point;                // Has its disk, sequence, cut_time_ns and generation.
   std::optional<format::Point> base;  // The disk's committed point.
+  // Without base: the committed point of an image, whose layers the new point begins with.
+  std::optional<format::Point> image;
   // Unless it is null, the new point refers to none of these packs.
   std::shared_ptr<const PackSet> sparse_packs;
 };
@@ -16,10 +18,11 @@ struct PointRequest {
 // Stores the blocks and the map of new points. Thread: one event loop.
 class PointUploader {
  public:
-  PointUploader(Repository& repository, Source& source, PackWriter& packs)
-      : repository_(repository), source_(source), packs_(packs) {}
+  PointUploader(Repository& repository, Source& source, PackWriter& packs, size_t max_batch_count)
+      : repository_(repository), source_(source), packs_(packs), batch_slots_(max_batch_count) {}
 
-  // The result refers to the packs of the base and to used_packs, which may still be uploading.
+  // The result refers to the packs of the base or image, and to used_packs, which may still be
+  // uploading.
   Task<Result<format::Point>> upload_point(PointRequest request, PackSet& used_packs);
 
  private:
@@ -47,8 +50,9 @@ class PointUploader {
   PackWriter& packs_;
   // Separate, so that first points, which take long, do not delay the others.
   Semaphore first_point_slots_{2};
+  Semaphore clone_point_slots_{8};
   Semaphore incremental_point_slots_{32};
-  Semaphore batch_slots_{32};
+  Semaphore batch_slots_;
 };
 
 }  // namespace varve::backup

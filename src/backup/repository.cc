@@ -204,6 +204,13 @@ Task<Result<format::Header>> Repository::read_last_valid_header(std::span<const 
   co_return first_error;
 }
 
+Task<Result<format::Settings>> Repository::read_settings() {
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<uint64_t> numbers, co_await list_manifests(0));
+  if (numbers.empty()) co_return make_missing_backup_error();
+  VARVE_CO_ASSIGN_OR_RETURN(const format::Header header, co_await read_last_valid_header(numbers));
+  co_return header.settings();
+}
+
 // Anyone with the bucket's credential can add an invalid manifest with any number, and lock it.
 Task<Result<BackupState>> Repository::read_state_at(WallTime time) {
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<uint64_t> numbers, co_await list_manifests(0));

@@ -58,6 +58,8 @@ class Repository {
 
   // Returns the numbers above after_number, in ascending order.
   Task<Result<std::vector<uint64_t>>> list_manifests(uint64_t after_number);
+  // Returns those of the newest valid manifest.
+  Task<Result<format::Settings>> read_settings();
   // Advances state, which may be empty, to the newest manifest.
   Task<Status> update_state(BackupState& state);
   // Returns the state of the newest manifest at or before time, or kOutOfRange. Unlike

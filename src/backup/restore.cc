@@ -94,13 +94,31 @@ Task<Status> fill_disk(Repository& repository, Target& target, std::string name,
   co_return status;
 }
 
+// Returns the image that point begins with, if the target has it and it is not larger.
+const RestoredImage* find_restored_image(const RestorePlan& plan, const TargetDisks& disks,
+                                         const format::Point& point) {
+  const auto image = plan.images.find(point.image_id());
+  if (image == plan.images.end()) return nullptr;
+  const auto disk = disks.find(image->second.name);
+  const bool is_usable = disk != disks.end() && disk->second.tag == image->second.tag &&
+                         disk->second.size_bytes <= point.size_bytes();
+  return is_usable ? &image->second : nullptr;
+}
+
 Task<Status> restore_disk(Repository& repository, Target& target, uint64_t backup_id,
-                          const format::Point& point) {
+                          const format::Point& point, const RestoredImage* image) {
   const std::string name =
       make_scoped_name(get_project_name(point.disk().name()),
                        fmt::format("restore-{:016x}", Runtime::get_current().get_random()));
-  VARVE_CO_RETURN_IF_ERROR(co_await target.create_staging_disk(name, point.size_bytes(), {}, true));
-  Status status = co_await fill_disk(repository, target, name, point, std::nullopt);
+  std::optional<uint64_t> base_generation;
+  if (image != nullptr) {
+    VARVE_CO_RETURN_IF_ERROR(co_await target.clone_image(image->name, name, point.size_bytes()));
+    base_generation = point.first_generation() - 1;
+  } else {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await target.create_staging_disk(name, point.size_bytes(), {}, true));
+  }
+  Status status = co_await fill_disk(repository, target, name, point, base_generation);
   if (status.ok() || !is_rule_enforced("backup.only_complete_disk_is_published"))
     status.Update(co_await target.publish_disk(name, point.disk(), make_tag(backup_id, point)));
   (co_await target.delete_disk(name)).IgnoreError();
@@ -117,7 +135,9 @@ Task<Status> update_standby_disk(Repository& repository, Target& target, uint64_
     if (disk.tag == tag) co_return Status();
     if (disk.tag && disk.tag->generation < tag.generation &&
         disk.size_bytes <= point.size_bytes()) {
-      base_generation = disk.tag->generation;
+      const bool has_image_extents = disk.tag->generation >= point.first_generation() ||
+                                     !is_rule_enforced("backup.standby_applies_image_layers");
+      base_generation = has_image_extents ? disk.tag->generation : 0;
       if (disk.size_bytes < point.size_bytes())
         VARVE_CO_RETURN_IF_ERROR(co_await target.grow_disk(name, point.size_bytes()));
     } else {
@@ -151,7 +171,6 @@ Task<Status> create_catalog(Target& target, RestorePlan plan, const TargetDisks&
                             PointFunction create_disk) {
   VARVE_CO_RETURN_IF_ERROR(check_names(disks, plan));
   std::set<std::string> project_names;
-  for (const format::Project& project : plan.projects) project_names.insert(project.name());
   for (const format::Point& point : plan.points)
     project_names.emplace(get_project_name(point.disk().name()));
   for (const std::string& name : project_names)
@@ -164,23 +183,30 @@ Task<Status> create_catalog(Target& target, RestorePlan plan, const TargetDisks&
   co_return Status();
 }
 
-// A project may exceed its quota, and staging disks count against it, so the quotas come last.
-Task<Status> set_quotas(Target& target, const RestorePlan& plan) {
-  for (const format::Project& project : plan.projects)
-    VARVE_CO_RETURN_IF_ERROR(co_await target.set_quota(project));
-  co_return Status();
-}
-
 }  // namespace
 
 RestorePlan plan_restore(const BackupState& state) {
-  const auto& projects = state.project_list.projects();
-  RestorePlan plan{.backup_id = state.header.settings().backup_id(),
-                   .groups = list_groups(state),
-                   .projects = {projects.begin(), projects.end()}};
+  RestorePlan plan{.backup_id = state.header.settings().backup_id(), .groups = list_groups(state)};
   for (const auto& [disk_id, point] : state.points) plan.points.push_back(point);
   std::ranges::sort(plan.points, {},
                     [](const format::Point& point) { return point.disk().name(); });
+  return plan;
+}
+
+std::map<uint64_t, RestoredImage> list_images(std::span<const BackupState> states) {
+  std::map<uint64_t, RestoredImage> images;
+  for (const BackupState& state : states) {
+    for (const auto& [disk_id, point] : state.points) {
+      if (!point.disk().is_image()) continue;
+      images[disk_id] = {point.disk().name(), make_tag(state.header.settings().backup_id(), point)};
+    }
+  }
+  return images;
+}
+
+RestorePlan select_images(RestorePlan plan) {
+  std::erase_if(plan.points, [](const format::Point& point) { return !point.disk().is_image(); });
+  plan.groups.clear();
   return plan;
 }
 
@@ -214,6 +240,14 @@ Result<RestorePlan> plan_group_restore(const BackupState& state, std::string nam
   return plan;
 }
 
+Task<Status> restore_projects(Target& target, format::ProjectList project_list) {
+  for (const format::Project& project : project_list.projects()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await target.create_project(project.name()));
+    VARVE_CO_RETURN_IF_ERROR(co_await target.set_quota(project));
+  }
+  co_return Status();
+}
+
 Task<Status> check_names_are_free(Target& target, const RestorePlan& plan) {
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
   co_return check_names(disks, plan);
@@ -221,11 +255,10 @@ Task<Status> check_names_are_free(Target& target, const RestorePlan& plan) {
 
 Task<Status> run_restore(Repository& repository, Target& target, RestorePlan plan) {
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await create_catalog(target, plan, disks, [&](const format::Point& point) {
-        return restore_disk(repository, target, plan.backup_id, point);
-      }));
-  co_return co_await set_quotas(target, plan);
+  co_return co_await create_catalog(target, plan, disks, [&](const format::Point& point) {
+    return restore_disk(repository, target, plan.backup_id, point,
+                        find_restored_image(plan, disks, point));
+  });
 }
 
 Task<Status> update_standby(Repository& repository, Target& target, const BackupState& state) {
@@ -247,8 +280,7 @@ Task<Status> promote_standby(Repository& repository, Target& target, const Backu
         co_return co_await target.publish_disk(get_standby_name(plan.backup_id, point),
                                                point.disk(), make_tag(plan.backup_id, point));
       }));
-  VARVE_CO_RETURN_IF_ERROR(co_await delete_standby_disks(target, plan.backup_id, {}));
-  co_return co_await set_quotas(target, plan);
+  co_return co_await delete_standby_disks(target, plan.backup_id, {});
 }
 
 }  // namespace varve::backup

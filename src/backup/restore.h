@@ -7,15 +7,25 @@
 // then skips the disks that it has finished.
 namespace varve::backup {
 
+struct RestoredImage {
+  std::string name;
+  RestoreTag tag;
+};
+
 struct RestorePlan {
   uint64_t backup_id = 0;
   std::vector<format::Point> points;                       // With their new names.
   std::map<std::string, std::vector<std::string>> groups;  // The names of the members.
-  std::vector<format::Project> projects;
+  // By id. If the target has one, the restore of a clone writes only what differs from it.
+  std::map<uint64_t, RestoredImage> images;
 };
 
-// Selects everything.
+// Selects all disks and groups of a shard.
 RestorePlan plan_restore(const BackupState& state);
+// Returns the images of all shards, as plan_restore restores them.
+std::map<uint64_t, RestoredImage> list_images(std::span<const BackupState> states);
+// Returns the part of plan to restore first.
+RestorePlan select_images(RestorePlan plan);
 // Each selects one disk or group. An empty new_name keeps the name.
 Result<RestorePlan> plan_disk_restore(const BackupState& state, std::string name,
                                       std::string new_name);
@@ -30,6 +40,10 @@ Task<Status> run_restore(Repository& repository, Target& target, RestorePlan pla
 Task<Status> update_standby(Repository& repository, Target& target, const BackupState& state);
 // Updates the standby to state, which is final, and replaces its staging disks by the real ones.
 Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state);
+
+// Creates the projects, and sets their quotas. Call it last: a project may exceed its quota, and
+// staging disks count against it.
+Task<Status> restore_projects(Target& target, format::ProjectList project_list);
 
 // Returns kAlreadyExists if a disk of target has a name of plan, and is not restored from its
 // point.

@@ -12,6 +12,7 @@ struct SourceDisk {
   format::Disk disk;
   // Equal tokens imply equal states. An empty one implies nothing.
   std::string state_token;
+  uint64_t image_id = 0;  // Of an image from which the disk probably differs little, or zero.
 };
 
 struct SourceCatalog {
@@ -49,8 +50,9 @@ class Source {
   virtual Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> disks) = 0;
   // Returns kOutOfRange if the disk's history lacks sequence.
   virtual Task<Result<WallTime>> read_entry_time(format::Disk disk, uint64_t sequence) = 0;
+  // Opens the disk and sequence of point. base is an earlier point of that disk, or of an image.
   virtual Task<Result<std::unique_ptr<SourceState>>> open_state(
-      format::Disk disk, uint64_t sequence, std::optional<uint64_t> base_sequence) = 0;
+      format::Point point, std::optional<format::Point> base) = 0;
 };
 
 }  // namespace varve::backup

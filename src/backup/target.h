@@ -43,6 +43,9 @@ class Target {
   // The cluster hides a temporary disk, and purges it when it has been abandoned.
   virtual Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
                                            bool is_temporary) = 0;
+  // Creates a temporary staging disk from an image of at most size_bytes.
+  virtual Task<Status> clone_image(std::string image_name, std::string name,
+                                   uint64_t size_bytes) = 0;
   virtual Task<Status> grow_disk(std::string name, uint64_t size_bytes) = 0;
   virtual Task<Status> set_tag(std::string name, RestoreTag tag) = 0;
   virtual Task<Status> delete_disk(std::string name) = 0;

@@ -18,7 +18,7 @@ Task<Result<admin::QueryResponse>> select_folded_cut(meta::NodeContext context,
                                                      history::HistoryContext& history,
                                                      admin::SelectCut request);
 
-// Both states must be pinned by the caller.
+// Nothing pins the two heads, so a page can fail with kNotFound, and succeed when it is repeated.
 Task<Result<admin::QueryResponse>> read_image_diff(DiskAdminProxy disks,
                                                    history::HistoryContext& history,
                                                    admin::ReadImageDiff request);

@@ -19,7 +19,7 @@ struct BackupFixture {
   // One `backup run`.
   struct Process {
     explicit Process(BackupFixture& fixture)
-        : repository(fixture.bucket, key), writer(repository, fixture.source, pack_options) {}
+        : repository(fixture.bucket, key), writer({&repository}, 0, fixture.source, pack_options) {}
 
     Repository repository;
     BackupWriter writer;
@@ -71,7 +71,11 @@ struct BackupFixture {
   }
   Status restore_all(MemoryTarget& target, const BackupState& state) {
     Repository repository(bucket, key);
-    return simulator.run(run_restore(repository, target, plan_restore(state)));
+    RestorePlan plan = plan_restore(state);
+    plan.images = list_images({&state, 1});
+    VARVE_RETURN_IF_ERROR(simulator.run(run_restore(repository, target, select_images(plan))));
+    VARVE_RETURN_IF_ERROR(simulator.run(run_restore(repository, target, plan)));
+    return simulator.run(restore_projects(target, state.project_list));
   }
 
   // Checks that target has exactly the points of state.

@@ -12,6 +12,11 @@ void change_randomly(BackupFixture& fixture) {
   simulator::Random& random = fixture.random;
   MemorySource& source = fixture.source;
   MemorySource::Disk& disk = random.draw_element(source.disks).second;
+  if (disk.description.is_image()) {
+    disk.is_deleted = random.draw_bool(0.2);
+    if (random.draw_bool(0.2)) source.add_clone(fmt::format("c{}", source.disks.size()), disk);
+    return;
+  }
   std::string contents = disk.states.back().contents;
   const uint64_t offset = random.draw_below(contents.size());
   const uint64_t length = std::min(contents.size() - offset, random.draw_between(1, 40'000));
@@ -48,6 +53,9 @@ TEST(BackupWriterTest, EveryManifestRestoresUnderAllFaults) {
     BackupFixture fixture(seed, /*uses_locks=*/seed % 2 == 0);
     simulator::Random& random = fixture.random;
     for (int index = 0; index < 4; ++index) fixture.add_filled_disk(fmt::format("d{}", index), 40);
+    MemorySource::Disk& image = fixture.add_filled_disk("image", 40);
+    image.description.set_is_image(true);
+    fixture.source.add_clone("clone", image);
     auto other_process = std::make_unique<BackupFixture::Process>(fixture);
     Repository standby_repository(fixture.bucket, BackupFixture::key);
     BackupState standby_state;

@@ -19,10 +19,12 @@ class MemorySource : public Source {
     format::Disk description;
     std::vector<State> states;  // By sequence.
     uint64_t oldest_sequence = 0;
+    uint64_t image_id = 0;
     bool is_deleted = false;
     // Reads at or past this offset wait.
     uint64_t stalled_offset = UINT64_MAX;
     bool fails_reads = false;
+    mutable uint64_t read_bytes = 0;
   };
 
   Disk& add_disk(const std::string& name, uint64_t size_bytes, const std::string& group_name = "") {
@@ -32,6 +34,12 @@ class MemorySource : public Source {
     disk.description.set_name(name);
     disk.description.set_group_name(group_name);
     add_state(disk, std::string(size_bytes, '\0'));
+    return disk;
+  }
+  Disk& add_clone(const std::string& name, const Disk& image) {
+    Disk& disk = add_disk(name, 0);
+    disk.states.front().contents = image.states.back().contents;
+    disk.image_id = image.description.id();
     return disk;
   }
   void add_state(Disk& disk, std::string contents) {
@@ -48,8 +56,9 @@ class MemorySource : public Source {
     SourceCatalog catalog{.project_list = project_list};
     for (const auto& [id, disk] : disks) {
       if (disk.is_deleted) continue;
-      catalog.disks.push_back(
-          {disk.description, std::to_string(disk.states.back().time.time_since_epoch().count())});
+      catalog.disks.push_back({disk.description,
+                               std::to_string(disk.states.back().time.time_since_epoch().count()),
+                               disk.image_id});
     }
     co_return catalog;
   }
@@ -71,16 +80,20 @@ class MemorySource : public Source {
   }
 
   Task<Result<std::unique_ptr<SourceState>>> open_state(
-      format::Disk description, uint64_t sequence, std::optional<uint64_t> base_sequence) override {
-    const Disk& disk = disks.at(description.id());
-    if (base_sequence && *base_sequence < disk.oldest_sequence)
-      co_return absl::OutOfRangeError("the base is outside the history");
-    auto state = std::make_unique<OpenState>(disk, disk.states[sequence].contents);
-    const std::string base = base_sequence ? disk.states[*base_sequence].contents : "";
+      format::Point point, std::optional<format::Point> base_point) override {
+    const Disk& disk = disks.at(point.disk().id());
+    auto state = std::make_unique<OpenState>(disk, disk.states[point.sequence()].contents);
+    std::string base;
+    if (base_point) {
+      const Disk& base_disk = disks.at(base_point->disk().id());
+      if (base_point->sequence() < base_disk.oldest_sequence)
+        co_return absl::OutOfRangeError("the base is outside the history");
+      base = base_disk.states[base_point->sequence()].contents;
+    }
     const uint64_t size = std::max(base.size(), state->get_size());
     for (uint64_t address = 0; address * block_size < size; ++address) {
       const bool is_equal = get_block(base, address) == get_block(state->contents, address);
-      if (!is_equal || !base_sequence) state->changes.push_back({address, 1, is_equal});
+      if (!is_equal || !base_point) state->changes.push_back({address, 1, is_equal});
     }
     co_return std::move(state);
   }
@@ -101,6 +114,7 @@ class MemorySource : public Source {
     Task<Result<Buffer>> read_bytes(ByteRange range) override {
       while (range.offset >= disk.stalled_offset) co_await sleep_for(10s);
       if (disk.fails_reads) co_return absl::DataLossError("injected read failure");
+      disk.read_bytes += range.length;
       co_return Buffer::copy_from(to_bytes(contents).subspan(range.offset, range.length));
     }
 
@@ -138,6 +152,12 @@ class MemoryTarget : public Target {
   Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
                                    bool is_temporary) override {
     co_return add_disk(name, {std::string(size_bytes, '\0'), tag, is_temporary});
+  }
+  Task<Status> clone_image(std::string image_name, std::string name, uint64_t size_bytes) override {
+    std::string contents = disks.at(image_name).contents;
+    if (contents.size() > size_bytes) co_return absl::InvalidArgumentError("a disk only grows");
+    contents.resize(size_bytes);
+    co_return add_disk(name, {std::move(contents), {}, true});
   }
   Task<Status> grow_disk(std::string name, uint64_t size_bytes) override {
     disks.at(name).contents.resize(size_bytes);

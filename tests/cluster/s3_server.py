@@ -22,14 +22,22 @@ def find_server_binary():
 class S3Server:
     """Has one bucket. Leaving the context ends the process."""
 
-    def __init__(self, directory, port, has_object_lock=True):
+    def __init__(self, directory, port, has_object_lock=True, uses_tls=False):
         self.directory = directory
         self.address = f"127.0.0.1:{port}"
+        self.endpoint = f"{'https' if uses_tls else 'http'}://{self.address}"
+        self.certificate_path = directory / "certs/public.crt" if uses_tls else None
         self.access_key, self.secret_key = "tester", os.urandom(12).hex()
         self._has_object_lock = has_object_lock
         self._process = None
 
     def __enter__(self):
+        if self.certificate_path:
+            self.certificate_path.parent.mkdir(parents=True)
+            run_program("openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt",
+                        "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=s3", "-addext",
+                        "subjectAltName=IP:127.0.0.1", "-out", self.certificate_path, "-keyout",
+                        self.certificate_path.with_name("private.key"))
         self.start()
         headers = ["x-amz-bucket-object-lock-enabled: true"] if self._has_object_lock else []
         try:
@@ -62,7 +70,8 @@ class S3Server:
         output = run_program(
             "curl", "-s", "--noproxy", "*", "-X", method, "-w", "%{http_code}", "--aws-sigv4",
             "aws:amz:us-east-1:s3", "-u", f"{self.access_key}:{self.secret_key}",
-            *(f"-H{header}" for header in headers), f"http://{self.address}/{BUCKET}{path}",
+            *(f"-H{header}" for header in headers), f"{self.endpoint}/{BUCKET}{path}",
+            *(["--cacert", self.certificate_path] if self.certificate_path else []),
             check=False).stdout
         return int(output[-3:]), output[:-3]
 
@@ -73,8 +82,9 @@ class S3Server:
                 for entry in re.findall("<Version>(.*?)</Version>", body)]
 
     def write_config(self, path, **overrides):
-        values = {"endpoint": f"http://{self.address}", "bucket": BUCKET, "prefix": "site",
+        """An override of None omits its key."""
+        values = {"endpoint": self.endpoint, "bucket": BUCKET, "prefix": "site",
                   "access_key": self.access_key, "secret_key": self.secret_key,
-                  "key_file": "backup.key", **overrides}
-        path.write_text("".join(f'{key} = "{value}"\n' for key, value in values.items()))
+                  "key_file": "backup.key", "ca_file": self.certificate_path, **overrides}
+        path.write_text("".join(f'{key} = "{value}"\n' for key, value in values.items() if value))
         return path

@@ -6,16 +6,20 @@ import random
 import re
 import struct
 import threading
+import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from guest import Guest, GuestFiles
 from local_cluster import BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, LocalCluster, run_program
-from local_cluster import try_reserve_ports, wait_until
+from local_cluster import is_listening, try_reserve_ports, wait_until
 from nbd_client import NbdClient, read_export
 from s3_server import S3Server
 from secured_cluster import SecuredCluster
+from test_etcd_recovery import lose_etcd
+from workload import Workload, stop_and_verify, wait_for_progress
 
 DISK_SIZE = 8 * MEBIBYTE + 512
 
@@ -107,8 +111,9 @@ def test_every_point_restores_into_an_empty_cluster(server, tmp_path):
         assert "5h" in target.run("disk", "info", "web").stdout
         assert re.search(r"max disks +2\n", target.run("project", "info", "acme").stdout)
         assert re.search("sys.*wal", target.run("group", "list", "--project", "acme").stdout, re.S)
-        for index, (time, expected) in enumerate(history):
-            target.run("backup", "restore", config, "web", "--time", time, "--as", f"old-{index}")
+        for index, (saved_time, expected) in enumerate(history):
+            target.run("backup", "restore", config, "web", "--time", saved_time, "--as",
+                       f"old-{index}")
             assert read_disk(target, f"old-{index}") == expected
         target.run("backup", "restore", config, "--group", "acme/vm", "--as", "copy")
         assert read_disk(target, "copy-wal") == contents["acme/wal"]
@@ -118,7 +123,7 @@ def test_standby_follows_and_its_promotion_ends_the_backup(server, tmp_path, sta
     source, standby = start_cluster(thread_count=1), start_cluster(thread_count=1)
     config = server.write_config(tmp_path / "backup.toml")
     source.create_disk("web", DISK_SIZE)
-    source.run("backup", "init", config, "--interval", "1s", "--keep", "1h")
+    source.run("backup", "init", config, "--interval", "1s", "--keep", "1h", "--shards", 2)
     writer = source.spawn("backup", "backup", "run", config)
     follower = standby.spawn("follower", "backup", "restore", config, "--follow")
 
@@ -184,9 +189,88 @@ def test_points_of_a_busy_group_keep_the_write_order(server, tmp_path, cluster, 
         assert wal == point["sequence"] and wal - table in (0, 1)
 
 
-def test_secured_cluster_saves_a_disk_that_shrinks_and_grows(server, tmp_path):
+def test_shards_save_clones_from_their_image_and_skip_excluded_disks(server, tmp_path, cluster):
+    config = server.write_config(tmp_path / "backup.toml", key_file=None)
+    cluster.run("backup", "init", config, "--key-file", tmp_path / "the.key", "--shards", 3,
+                "--keep", "1h")
+    (tmp_path / "golden.raw").write_bytes(os.urandom(DISK_SIZE))
+    cluster.run("image", "import", tmp_path / "golden.raw", "golden")
+
+    def save_shards():
+        """Returns the size of all packs."""
+        for shard_index in range(3):
+            cluster.run("backup", "run", config, "--once", "--shard", shard_index)
+        report = cluster.run_json("backup", "verify", config, "--compare")
+        assert report["compared_point_count"] > 0 and report["skipped_point_count"] == 0
+        return report["pack_bytes"]
+
+    contents = {}
+    for name in (f"clone-{index}" for index in range(8)):
+        cluster.run("disk", "create", name, "--from", "golden")
+        if name == "clone-5":
+            cluster.run("disk", "resize", name, "--size", DISK_SIZE + MEBIBYTE)
+        with NbdClient(cluster.nodes[1].address, name) as client:
+            client.write(5000, os.urandom(10))
+            contents[name] = client.read_all()
+        cluster.run("disk", "log", name)  # It folds.
+        if name == "clone-3":
+            save_shards()
+    cluster.run("disk", "set", "clone-7", "--backup", "off")
+    assert not cluster.get_disk_info("clone-7")["backup"]
+    assert save_shards() < 3 * DISK_SIZE + MEBIBYTE
+    del contents["clone-7"]
+    cluster.run("project", "create", "acme")
+    cluster.run("disk", "create", "acme/web", "--from", "golden")
+    cluster.run("group", "create", "vm", "clone-0", "clone-1", "clone-2", "clone-3")
+    assert cluster.run_json("backup", "run", config, "--once")["disk_count"] == 9
+    assert "is not from 0 to 2" in cluster.run("backup", "run", config, "--shard", 3,
+                                               check=False).stderr
+
+    with make_cluster() as target:
+        target.start()
+        target.run("backup", "restore", config, "--shard", 1)
+        target.run("backup", "restore", config)
+        assert {disk["name"]: read_disk(target, disk["name"])
+                for disk in target.run_json("disk", "list")} == contents
+        assert read_disk(target, "acme/web") == (tmp_path / "golden.raw").read_bytes()
+        assert len(target.run_json("group", "list")[0]["disks"]) == 4
+
+
+def test_outage_of_the_bucket_shows_in_the_metrics_and_stalls_no_client(
+        server, s3_port, tmp_path, cluster):
     config = server.write_config(tmp_path / "backup.toml")
-    with SecuredCluster() as cluster:
+    cluster.run("backup", "init", config, "--interval", "1s", "--keep", "1h")
+    workloads = [Workload(cluster, "web", cluster.nodes[1].address)]
+    address = f"127.0.0.1:{s3_port + 1}"
+    cluster.spawn("backup", "backup", "run", config, "--metrics", address)
+    wait_until(lambda: is_listening(address), "the metrics were served")
+
+    def read_metric(name):
+        with urllib.request.urlopen(f"http://{address}/metrics", timeout=TIMEOUT) as response:
+            sample = re.search(rf"^varve_backup_{name}\S* (.*)", response.read().decode(), re.M)
+        return float(sample[1]) if sample else 0
+
+    wait_until(lambda: read_metric("uploaded_bytes_total") > 0, "a pack was uploaded")
+    server.kill()
+    failure_count = read_metric("failed_rounds_total")
+    wait_until(lambda: read_metric("failed_rounds_total") > failure_count, "a round failed")
+    assert "cannot reach" in (cluster.scratch_directory / "backup.log").read_text()
+    wait_for_progress(workloads)
+    stop_and_verify(workloads)
+    end_time = time.time()
+    assert read_metric("saved_timestamp_seconds") < end_time
+    server.start()
+    wait_until(lambda: read_metric("saved_timestamp_seconds") > end_time, "the backup caught up")
+    assert cluster.run_json("backup", "verify", config, "--compare")["compared_point_count"] == 1
+
+
+def test_secured_cluster_saves_a_disk_that_shrinks_and_grows_over_https(s3_port, tmp_path):
+    with S3Server(tmp_path / "s3", s3_port, uses_tls=True) as server, SecuredCluster() as cluster:
+        config = server.write_config(tmp_path / "backup.toml", ca_file=None)
+        (tmp_path / "backup.key").write_text(os.urandom(32).hex())
+        assert "certificate" in cluster.run("backup", "list", config, check=False).stderr
+        server.write_config(config)
+
         def save_and_compare(copy_name):
             cluster.run("disk", "export", "web", tmp_path / "expected")  # It folds.
             cluster.run("backup", "run", config, "--once")
@@ -278,30 +362,40 @@ def test_errors_name_their_cause(tmp_path, s3_port, cluster):
 
 
 def run_page_section(cluster, heading, directory):
-    section = (REPOSITORY / "docs/backup.md").read_text().split(f"\n## {heading}\n")[1]
+    section = (REPOSITORY / "docs/disaster-recovery.md").read_text().split(f"\n## {heading}\n")[1]
     script = re.search(r"^```sh\n(.*?)^```", section, re.MULTILINE | re.DOTALL)[1]
     run_program("bash", "-eux", "-c", 'varve() { "$0" "$@"; }\n' + script, BINARY, cwd=directory,
                 env=cluster.environment)
 
 
-def test_guest_boots_from_the_bucket_by_the_commands_of_the_page(server, tmp_path):
+def test_guest_survives_the_loss_of_etcd_and_of_the_site_by_the_page(server, tmp_path):
     config = server.write_config(tmp_path / "backup.toml")
     files = GuestFiles(tmp_path)
+    append_data = "dd if=/dev/urandom bs=1M count=2 status=none >>/data; sync; sha256sum /data"
     with make_cluster() as source:
         source.start()
         source.run("image", "import", files.root_image_path, "golden")
         source.run("disk", "create", "web-1", "--from", "golden")
-        run_page_section(source, "Begin a backup", tmp_path)
-        with Guest(files, source.start_gateway(), "web-1") as guest:
+        run_page_section(source, "Prepare", tmp_path)
+        process = source.spawn("backup", "backup", "run", config)
+        gateway = source.start_gateway()
+        workloads = [Workload(source, f"disk-{index}", gateway) for index in range(2)]
+        with Guest(files, gateway, "web-1") as guest:
             guest.finish_command()
-            expected_hash = guest.run_command(
-                "dd if=/dev/urandom of=/data bs=1M count=4 conv=fsync status=none; sha256sum /data")
+            guest.run_command(append_data)
+            lose_etcd(source.get_status()["etcd_members"])
+            run_page_section(source, "etcd is lost", tmp_path)
+            wait_for_progress(workloads)
+            expected_hash = guest.run_command(append_data)
             guest.shut_down()
-        source.spawn("backup", "backup", "run", config)
-        wait_until_saved(source, config, "web-1")
+        stop_and_verify(workloads)
+        contents = {workload.name: read_disk(source, workload.name) for workload in workloads}
+        wait_until_saved(source, config, "web-1", *contents)
+        assert process.poll() is None
     with make_cluster() as target:
         target.start()
-        run_page_section(target, "Recover from the loss of the site", tmp_path)
+        run_page_section(target, "The site is lost", tmp_path)
+        assert {name: read_disk(target, name) for name in contents} == contents
         with Guest(files, target.start_gateway(), "web-1") as guest:
             guest.finish_command()
             assert guest.run_command("sha256sum /data") == expected_hash

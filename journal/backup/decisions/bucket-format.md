@@ -22,7 +22,7 @@ The condition alone is not enough: it holds after a delete marker, and after the
 
 A pack is named by the next manifest's number, not by the last index. An index takes long to prepare, and packs that are begun meanwhile would otherwise be neither listed nor newer.
 
-Settings are in every header, so no other object needs a lock. There are no shards: a disk that joins a group would have to change its shard, and upload itself again.
+Settings are in every header, so no other object needs a lock. [Shards](shards-and-clones.md) came later.
 
 ## The cluster's side
 

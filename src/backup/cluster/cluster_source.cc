@@ -44,19 +44,34 @@ format::Project convert_project(const disk::ProjectRecord& record) {
   return project;
 }
 
+// Returns nothing if the states are the same.
+std::optional<admin::Query> make_diff_query(const format::Point& point, const format::Point& base) {
+  admin::Query query;
+  if (base.disk().id() != point.disk().id()) {
+    admin::ReadImageDiff& diff = *query.mutable_read_image_diff();
+    diff.set_name(get_qualified_name(point.disk()));
+    diff.set_sequence(point.sequence());
+    diff.set_image_name(get_qualified_name(base.disk()));
+    return query;
+  }
+  if (base.sequence() == point.sequence()) return std::nullopt;
+  admin::Range& range = *query.mutable_read_diff()->mutable_range();
+  range.set_name(get_qualified_name(point.disk()));
+  range.mutable_first()->set_sequence(base.sequence());
+  range.mutable_last()->set_sequence(point.sequence());
+  return query;
+}
+
 // Its NBD connection pins the state.
 class ClusterState : public SourceState {
  public:
-  ClusterState(ClusterAccess cluster, const std::string& name, uint64_t sequence,
-               std::optional<uint64_t> base_sequence)
+  ClusterState(ClusterAccess cluster, const format::Point& point,
+               const std::optional<format::Point>& base)
       : admin_(cluster.admin),
-        connection_(std::move(cluster), name, fmt::format("{}@{}", name, sequence)),
-        has_base_(base_sequence.has_value()) {
-    if (!base_sequence || *base_sequence == sequence) return;
-    admin::Range& range = *diff_query_.emplace().mutable_read_diff()->mutable_range();
-    range.set_name(name);
-    range.mutable_first()->set_sequence(*base_sequence);
-    range.mutable_last()->set_sequence(sequence);
+        connection_(std::move(cluster), get_qualified_name(point.disk()),
+                    fmt::format("{}@{}", get_qualified_name(point.disk()), point.sequence())),
+        has_base_(base.has_value()) {
+    if (base) diff_query_ = make_diff_query(point, *base);
   }
 
   Task<Status> open_export() {
@@ -88,8 +103,13 @@ class ClusterState : public SourceState {
         ranges.push_back(
             {address, divide_rounding_up(extent.offset() + extent.length(), block_size) - address});
       }
-      *diff_query_->mutable_read_diff()->mutable_cursor() = page.next_cursor();
-      if (!page.has_next_cursor()) diff_query_.reset();
+      if (page.has_next_cursor()) {
+        *diff_query_->mutable_read_diff()->mutable_cursor() = page.next_cursor();
+      } else if (page.has_next_offset()) {
+        diff_query_->mutable_read_image_diff()->set_first_offset(page.next_offset());
+      } else {
+        diff_query_.reset();
+      }
     }
     co_return ranges;
   }
@@ -132,8 +152,10 @@ class ClusterState : public SourceState {
 Task<Result<SourceCatalog>> ClusterSource::read_catalog() {
   SourceCatalog catalog;
   VARVE_CO_ASSIGN_OR_RETURN(const auto heads, co_await list_heads(cluster_));
-  for (const admin::DiskHead& head : heads)
-    catalog.disks.push_back({convert_disk(head), head.head()});
+  for (const admin::DiskHead& head : heads) {
+    if (!head.disk().is_excluded_from_backup())
+      catalog.disks.push_back({convert_disk(head), head.head(), head.source_image_id()});
+  }
   admin::Query query;
   query.mutable_list_projects()->set_page_size(project_page_size);
   for (bool has_more = true; has_more;) {
@@ -173,9 +195,8 @@ Task<Result<WallTime>> ClusterSource::read_entry_time(format::Disk disk, uint64_
 }
 
 Task<Result<std::unique_ptr<SourceState>>> ClusterSource::open_state(
-    format::Disk disk, uint64_t sequence, std::optional<uint64_t> base_sequence) {
-  auto state =
-      std::make_unique<ClusterState>(cluster_, get_qualified_name(disk), sequence, base_sequence);
+    format::Point point, std::optional<format::Point> base) {
+  auto state = std::make_unique<ClusterState>(cluster_, point, base);
   VARVE_CO_RETURN_IF_ERROR(co_await state->open_export());
   co_return std::move(state);
 }

@@ -14,8 +14,8 @@ class ClusterSource : public Source {
   Task<Result<SourceCatalog>> read_catalog() override;
   Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> disks) override;
   Task<Result<WallTime>> read_entry_time(format::Disk disk, uint64_t sequence) override;
-  Task<Result<std::unique_ptr<SourceState>>> open_state(
-      format::Disk disk, uint64_t sequence, std::optional<uint64_t> base_sequence) override;
+  Task<Result<std::unique_ptr<SourceState>>> open_state(format::Point point,
+                                                        std::optional<format::Point> base) override;
 
  private:
   ClusterAccess cluster_;

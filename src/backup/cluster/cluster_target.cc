@@ -93,6 +93,20 @@ Task<Status> ClusterTarget::create_staging_disk(std::string name, uint64_t size_
   return apply_change(std::move(change));
 }
 
+Task<Status> ClusterTarget::clone_image(std::string image_name, std::string name,
+                                        uint64_t size_bytes) {
+  admin::Change change;
+  admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
+  disk.set_name(name);
+  disk.mutable_version()->set_name(std::move(image_name));
+  disk.set_is_temporary(true);
+  disk.set_retention_ns(staging_retention.count());
+  VARVE_CO_RETURN_IF_ERROR(co_await apply_change(std::move(change)));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await cluster_.admin.describe_disk(name));
+  if (details.disk().size_bytes() == size_bytes) co_return Status();
+  co_return co_await grow_disk(std::move(name), size_bytes);
+}
+
 Task<Status> ClusterTarget::grow_disk(std::string name, uint64_t size_bytes) {
   admin::Change change;
   change.mutable_resize()->set_name(std::move(name));

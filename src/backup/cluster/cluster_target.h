@@ -13,6 +13,7 @@ class ClusterTarget : public Target {
   Task<Result<std::map<std::string, TargetDisk>>> list_disks() override;
   Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
                                    bool is_temporary) override;
+  Task<Status> clone_image(std::string image_name, std::string name, uint64_t size_bytes) override;
   Task<Status> grow_disk(std::string name, uint64_t size_bytes) override;
   Task<Status> set_tag(std::string name, RestoreTag tag) override;
   Task<Status> delete_disk(std::string name) override;

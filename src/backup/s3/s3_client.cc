@@ -5,7 +5,6 @@
 #include <curl/curl.h>
 #include <openssl/evp.h>
 
-#include "base/hash.h"
 #include "base/parse.h"
 #include "runtime/thread_pool.h"
 
@@ -91,7 +90,8 @@ Result<S3Response> perform_request(CURL* curl, const S3Options& options, const S
                                    const std::atomic<bool>& is_stopping) {
   curl_easy_reset(curl);
   std::vector<std::string> header_lines = request.headers;
-  header_lines.push_back("x-amz-content-sha256: " + format_hash(compute_hash(request.body)));
+  // The signature covers a body through its Content-MD5, so neither side hashes it a second time.
+  header_lines.emplace_back("x-amz-content-sha256: UNSIGNED-PAYLOAD");
   if (request.method == "PUT") {
     header_lines.push_back(format_md5_header(request.body));
     header_lines.emplace_back("Content-Type: application/octet-stream");

@@ -1,8 +1,10 @@
 #include "cli/commands/backup_config.h"
 
+#include <fcntl.h>
 #include <toml++/toml.h>
 
 #include <map>
+#include <sstream>
 
 namespace varve::cli {
 namespace {
@@ -49,7 +51,7 @@ Result<BackupConfig> parse_backup_config(const std::string& text, const node::Pa
     *fields.at(key) = value;
   }
   for (const auto& [key, field] : fields) {
-    if (field->empty() && key != "prefix" && key != "ca_file")
+    if (field->empty() && key != "prefix" && key != "ca_file" && key != "key_file")
       return make_error(StatusCode::kInvalidArgument, "'{}' is required", key);
   }
   if (s3.endpoint.ends_with('/')) s3.endpoint.pop_back();
@@ -60,17 +62,43 @@ Result<BackupConfig> parse_backup_config(const std::string& text, const node::Pa
       return absl::InvalidArgumentError("no component of 'prefix' may be empty, '.' or '..'");
   }
   if (!s3.ca_path.empty()) s3.ca_path = directory / s3.ca_path;
-  return BackupConfig{std::move(s3), directory / key_path};
+  return BackupConfig{std::move(s3), key_path.empty() ? node::Path() : directory / key_path};
 }
 
-}  // namespace
-
-Result<BackupConfig> load_backup_config(const node::Path& path) {
-  VARVE_ASSIGN_OR_RETURN(const std::string text, node::read_text_file(path));
+Result<BackupConfig> parse_config_file(const node::Path& path, const std::string& text) {
   Result<BackupConfig> config =
       parse_backup_config(text, std::filesystem::absolute(path).parent_path());
   if (config.ok()) return config;
   return make_error(config.status().code(), "{}: {}", path.string(), config.status());
+}
+
+}  // namespace
+
+Result<BackupConfig> load_backup_config(const node::Path& path, const node::Path& key_path) {
+  VARVE_ASSIGN_OR_RETURN(const std::string text, node::read_text_file(path));
+  VARVE_ASSIGN_OR_RETURN(BackupConfig config, parse_config_file(path, text));
+  if (!key_path.empty()) config.key_path = key_path;
+  if (!config.key_path.empty()) return config;
+  return make_error(StatusCode::kInvalidArgument, "{}: 'key_file' is required without --key-file",
+                    path.string());
+}
+
+Status record_key_path(const node::Path& path, const node::Path& key_path) {
+  VARVE_ASSIGN_OR_RETURN(const std::string text, node::read_text_file(path));
+  VARVE_ASSIGN_OR_RETURN(const BackupConfig config, parse_config_file(path, text));
+  const node::Path absolute_path = std::filesystem::absolute(key_path).lexically_normal();
+  if (config.key_path.lexically_normal() == absolute_path) return {};
+  if (!config.key_path.empty()) {
+    return make_error(StatusCode::kInvalidArgument, "{} has key_file '{}', but --key-file is '{}'",
+                      path.string(), config.key_path.string(), absolute_path.string());
+  }
+  std::ostringstream line;
+  line << (text.ends_with('\n') ? "" : "\n") << toml::table{{"key_file", absolute_path.string()}}
+       << '\n';
+  // Appending keeps the file's owner and mode.
+  VARVE_ASSIGN_OR_RETURN(const node::HostFile file, node::HostFile::open(path, O_WRONLY));
+  VARVE_RETURN_IF_ERROR(file.write_at(text.size(), to_bytes(line.str())));
+  return file.sync();
 }
 
 Result<backup::Key> load_backup_key(const node::Path& path) {
