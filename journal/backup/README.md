@@ -10,9 +10,11 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [Points as layer stacks in a chain of manifests](decisions/bucket-format.md) | 2027-01-10 | current |
+| [Shards, and clones that start from their image](decisions/shards-and-clones.md) | 2027-01-10 | current |
 
 ## Measurements
 
 | entry | date | status |
 |---|---|---|
 | [First runs of backup and restore](measurements/first-runs.md) | 2027-01-10 | recorded |
+| [Rates of backup and restore](measurements/rates.md) | 2027-01-10 | recorded |

@@ -49,4 +49,5 @@ Generated by `scripts/index-journal`.
 | [`disk timeline` listed bursts from outside its range](bugs/timeline-outside-range.md) | 2027-01-09 | fixed |
 | [Exports and imports never completed on a slow link](bugs/transfer-on-slow-link.md) | 2027-01-09 | fixed |
 | [A command aborted if standard error was full or closed](bugs/unwritable-standard-error.md) | 2027-01-09 | fixed |
+| [`cluster up` waits for an empty etcd (KI-78)](bugs/up-on-an-empty-etcd.md) | 2027-01-10 | fixed |
 | [`disk info` printed the URI of another disk](bugs/uri-of-deleted-disk.md) | 2027-01-09 | fixed |

@@ -12,6 +12,7 @@ Generated by `scripts/index-journal`.
 | [Cluster version 3, migrations, and the end of rolling upgrades from older releases](decisions/cluster-version-3.md) | 2027-01-10 | current |
 | [The cluster version](decisions/cluster-version.md) | 2027-01-08 | current |
 | [The etcd client](decisions/etcd-client.md) | 2027-01-08 | current |
+| [A forced recovery](decisions/forced-recovery.md) | 2027-01-10 | current |
 | [The metadata journal, and recovery from the loss of etcd](decisions/metadata-journal.md) | 2027-01-10 | current |
 | [Fewer periodic requests](decisions/periodic-requests.md) | 2027-01-10 | current |
 | [The rollback check of etcd](decisions/rollback-check.md) | 2027-01-10 | current |
@@ -47,6 +48,7 @@ Generated by `scripts/index-journal`.
 | [A restore to a repeated time included later writes](bugs/repeated-time-has-later-writes.md) | 2027-01-09 | fixed |
 | [A resize during a start on wrong clocks got the times of other disks refused](bugs/resize-on-wrong-clocks-refuses-other-disks.md) | 2027-01-09 | fixed |
 | [A restart during an unverified start refuses times although all clocks are right](bugs/restart-in-unverified-start-refuses-times.md) | 2027-01-09 | fixed |
+| [A second recovery while the log opens stalls disks (KI-70)](bugs/restart-while-the-log-opens.md) | 2027-01-10 | fixed |
 | [A node with another node's directory waited for ever, and blamed etcd](bugs/reused-directory-blames-etcd.md) | 2027-01-09 | fixed |
 | [One slow sample put a starting clock 0.3 s off](bugs/slow-sample-sets-start-time.md) | 2027-01-09 | fixed |
 | [A former owner whose clock stopped served a stale read](bugs/stale-read-after-stopped-clock.md) | 2027-01-09 | fixed |
