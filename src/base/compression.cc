@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bit>
 #include <memory>
 #include <numeric>
 
@@ -24,21 +25,46 @@ constexpr int zstd_level = 1;
 
 std::atomic<bool> is_compression_portable = false;
 
+constexpr size_t sample_count = 32, sample_size = 8;
+
+// The varying phase avoids sampling a single column of fixed-size records.
+ByteSpan get_sample(ByteSpan bytes, size_t index) {
+  const size_t stride = bytes.size() / sample_count;
+  return bytes.subspan(index * stride + (index % 4) * (stride / 4), sample_size);
+}
+
 // Counts the distinct values among 256 sampled bytes. Random data has 162, with a standard
 // deviation of 5; data of which a fifth is constant has about 140.
 bool is_probably_incompressible(ByteSpan bytes) {
-  constexpr size_t sample_count = 32, sample_size = 8, min_distinct_count = 146;
-  const size_t stride = bytes.size() / sample_count;
-  if (stride < 4 * sample_size) return false;
+  constexpr size_t min_distinct_count = 146;
+  if (bytes.size() < 4 * sample_size * sample_count) return false;
   std::array<uint8_t, 256> is_seen{};
   for (size_t index = 0; index < sample_count; ++index) {
-    // The varying phase avoids sampling a single column of fixed-size records.
-    const size_t offset = index * stride + (index % 4) * (stride / 4);
-    for (const std::byte value : bytes.subspan(offset, sample_size)) {
+    for (const std::byte value : get_sample(bytes, index))
       is_seen[std::to_integer<uint8_t>(value)] = 1;
-    }
   }
   return std::accumulate(is_seen.begin(), is_seen.end(), uint16_t{0}) >= min_distinct_count;
+}
+
+// True if half of the samples repeat a single byte.
+bool has_mostly_runs(ByteSpan block) {
+  size_t run_count = 0;
+  for (size_t index = 0; index < sample_count; ++index) {
+    const auto word = ByteReader(get_sample(block, index)).read<uint64_t>();
+    run_count += word == std::rotl(word, 8) ? 1 : 0;
+  }
+  return 2 * run_count >= sample_count;
+}
+
+// Returns null if liblz4 is to encode contents. It is faster than the others on few, long matches.
+Lz4BlockEncoder* select_block_encoder(ByteSpan contents) {
+  static Lz4BlockEncoder* const fastest_encoder = [] {
+    const std::vector<Lz4BlockEncoder*> encoders = list_lz4_block_encoders();
+    return encoders.empty() ? nullptr : encoders.front();
+  }();
+  if (contents.size() != block_size || is_compression_portable || has_mostly_runs(contents))
+    return nullptr;
+  return fastest_encoder;
 }
 
 // As LZ4, the magic number is two literals and then a match at a distance of 253 or more.
@@ -57,10 +83,10 @@ bool decompress_zstd_frame(ByteSpan encoding, MutableByteSpan destination) {
 
 ByteSpan try_compress_bytes(ByteSpan contents, std::string& scratch) {
   if (contents.size() < min_saving_divisor || is_probably_incompressible(contents)) return {};
-  if (contents.size() == block_size && !is_compression_portable && has_lz4_block_encoder()) {
+  if (Lz4BlockEncoder* const encode_block = select_block_encoder(contents)) {
     scratch.resize(std::max<size_t>(scratch.size(), block_size));
     const MutableByteSpan output = std::as_writable_bytes(std::span(scratch));
-    return output.first(encode_lz4_block(contents.first<block_size>(), output.first<block_size>()));
+    return output.first(encode_block(contents.first<block_size>(), output.first<block_size>()));
   }
   const size_t max_size = contents.size() - contents.size() / min_saving_divisor;
   // With space for the worst case, LZ4 omits its output bound checks.

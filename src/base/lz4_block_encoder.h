@@ -3,19 +3,21 @@
 #include "base/buffer.h"
 #include "base/units.h"
 
-// An encoder of the LZ4 block format for inputs of block_size, with AVX-512. On programs and text
-// it takes under half of liblz4's time, for a slightly smaller result: see
-// journal/store/decisions/lz4-encoder.md.
+// Encoders of the LZ4 block format for inputs of block_size. On programs and text they take 0.4 to
+// 0.7 times as long as liblz4, for the same size: see journal/store/decisions/lz4-encoder.md.
 namespace varve {
 
 // A longer encoding saves less than an eighth of the block.
 inline constexpr size_t max_block_encoding_size = block_size - block_size / 8;
 
-// True if the processor has the instructions that encode_lz4_block needs.
-bool has_lz4_block_encoder();
 // Returns the size of the encoding, or zero if that exceeds max_block_encoding_size. It may
 // overwrite all of output.
-size_t encode_lz4_block(std::span<const std::byte, block_size> block,
-                        std::span<std::byte, block_size> output);
+using Lz4BlockEncoder = size_t(std::span<const std::byte, block_size> block,
+                               std::span<std::byte, block_size> output);
+
+Lz4BlockEncoder encode_lz4_block_with_avx2, encode_lz4_block_with_avx512;
+
+// Returns those that this processor can run, the fastest first.
+std::vector<Lz4BlockEncoder*> list_lz4_block_encoders();
 
 }  // namespace varve

@@ -15,16 +15,16 @@ namespace {
 
 using Block = std::array<std::byte, block_size>;
 
-class Lz4BlockEncoderTest : public testing::Test {
+class Lz4BlockEncoderTest : public testing::TestWithParam<size_t> {
  protected:
   void SetUp() override {
-    if (!has_lz4_block_encoder()) GTEST_SKIP() << "the processor lacks AVX-512 VBMI2";
+    if (GetParam() >= encoders_.size()) GTEST_SKIP() << "the processor cannot run this encoder";
   }
 
   // Returns the size of the encoding, which liblz4 must decode to block.
-  static size_t encode_and_verify(const Block& block) {
+  size_t encode_and_verify(const Block& block) const {
     Block encoding, decoded;
-    const size_t size = encode_lz4_block(block, encoding);
+    const size_t size = encoders_[GetParam()](block, encoding);
     EXPECT_LE(size, max_block_encoding_size);
     if (size == 0) return block_size;
     EXPECT_TRUE(decompress_bytes(std::span(encoding).first(size), decoded) && decoded == block);
@@ -41,16 +41,19 @@ class Lz4BlockEncoderTest : public testing::Test {
     return 1 + random_() % limit;
   }
 
+  std::vector<Lz4BlockEncoder*> encoders_ = list_lz4_block_encoders();
   std::mt19937 random_{1};
 };
 
-TEST_F(Lz4BlockEncoderTest, RefusesRandomBytes) {
+INSTANTIATE_TEST_SUITE_P(Encoders, Lz4BlockEncoderTest, testing::Values(0, 1));
+
+TEST_P(Lz4BlockEncoderTest, RefusesRandomBytes) {
   Block block;
   fill_randomly(block);
   EXPECT_EQ(encode_and_verify(block), block_size);
 }
 
-TEST_F(Lz4BlockEncoderTest, EncodesEveryPeriodAsAboutOneMatch) {
+TEST_P(Lz4BlockEncoderTest, EncodesEveryPeriodAsAboutOneMatch) {
   for (size_t period = 1; period <= block_size / 2; ++period) {
     Block block;
     fill_randomly(std::span(block).first(period));
@@ -60,19 +63,19 @@ TEST_F(Lz4BlockEncoderTest, EncodesEveryPeriodAsAboutOneMatch) {
 }
 
 // This covers every length of literals and of a match, and every distance to the block's ends.
-TEST_F(Lz4BlockEncoderTest, EncodesZerosAroundLiteralsOfEverySizeAndPosition) {
+TEST_P(Lz4BlockEncoderTest, EncodesZerosAroundLiteralsOfEverySizeAndPosition) {
   for (size_t size = 0; size <= block_size; ++size) {
     for (const size_t offset : {size_t{0}, block_size - size, (block_size - size) / 2}) {
       Block block{};
       fill_randomly(std::span(block).subspan(offset, size));
       const size_t encoded_size = encode_and_verify(block);
-      if (size + 64 <= max_block_encoding_size)
-        ASSERT_LE(encoded_size, size + 64) << "size=" << size << " offset=" << offset;
+      if (size + 96 <= max_block_encoding_size)
+        ASSERT_LE(encoded_size, size + 96) << "size=" << size << " offset=" << offset;
     }
   }
 }
 
-TEST_F(Lz4BlockEncoderTest, EncodesRandomMixesOfLiteralsAndCopies) {
+TEST_P(Lz4BlockEncoderTest, EncodesRandomMixesOfLiteralsAndCopies) {
   size_t compressed_count = 0;
   for (int block_index = 0; block_index < 5000 && !HasFailure(); ++block_index) {
     const uint32_t alphabet_size = draw_size(8);
@@ -92,7 +95,7 @@ TEST_F(Lz4BlockEncoderTest, EncodesRandomMixesOfLiteralsAndCopies) {
   EXPECT_GT(compressed_count, 4000U);
 }
 
-TEST_F(Lz4BlockEncoderTest, CompressesAProgramAboutAsWellAsLiblz4) {
+TEST_P(Lz4BlockEncoderTest, CompressesAProgramAboutAsWellAsLiblz4) {
   std::ifstream program("/proc/self/exe", std::ios::binary);
   size_t total_size = 0, total_liblz4_size = 0, block_count = 0;
   for (Block block;
