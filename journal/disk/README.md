@@ -12,6 +12,7 @@ Generated by `scripts/index-journal`.
 | [Changes of several disks are operations with holds and intents](decisions/atomic-operations.md) | 2027-01-10 | current |
 | [A detachment is a log entry](decisions/detachments-in-the-log.md) | 2027-01-10 | current |
 | [The disk server](decisions/disk-server.md) | 2027-01-08 | current |
+| [A window for busy readers](decisions/fair-reads.md) | 2027-01-10 | current |
 | [Order the writes of a VM's disks with floors, and select states with cuts](decisions/floors-and-cuts.md) | 2027-01-10 | current |
 | [A fold always frees the log](decisions/fold-frees-the-log.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |

@@ -6,7 +6,8 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 - Cold reads, sequential reads and the boot storm [miss their targets](../store/decisions/reading-stripes.md). At 1 M reads/s the storm's p99 is 19 to 31 ms, as in af1c1a6, not 10.
 - A large read waits up to 170 ms for a node that responds while its device stalls.
-- Beside a tenant that reads as fast as it can, a quiet disk's read p99 was about three times its p99 alone, on a busy machine.
+- Beside a tenant that reads as fast as it can, a quiet disk's reads [take two to three times as long](decisions/fair-reads.md) as alone, on a busy machine. A holder has no fair queue among servers.
+- A copy of a disk whose holes are mostly above 256 KiB still takes [up to four times as long](bugs/block-status-unaligned-and-slow.md) as from qemu-nbd.
 
 ## Failures
 

@@ -12,6 +12,7 @@ Generated by `scripts/index-journal`.
 | [Compaction by cost and benefit](decisions/compaction.md) | 2027-01-08 | current |
 | [A put fails only when it makes no progress](decisions/deadlines-on-progress.md) | 2027-01-10 | current |
 | [Stripes or copies by default](decisions/default-layout.md) | 2027-01-09 | current |
+| [Reading located blocks without a fetch record](decisions/direct-fetches.md) | 2027-01-10 | current |
 | [Direct reads, and scans that bypass the cache](decisions/direct-reads-and-scans.md) | 2027-01-08 | current |
 | [Drop lists](decisions/drop-lists.md) | 2027-01-10 | current |
 | [Durable offsets are recorded before each root](decisions/durable-offsets.md) | 2027-01-10 | current |

@@ -34,7 +34,7 @@ Status make_fenced_error(const OwnedDisk& disk) {
 class DiskAttachment final : public ReadingAttachment {
  public:
   DiskAttachment(LocalDisk local, exports::ExportInfo info, const exports::AttachRequest& request)
-      : ReadingAttachment(local.stream->get_state().context.store, std::move(info)),
+      : ReadingAttachment(local.stream->get_state().context, std::move(info)),
         local_(std::move(local)),
         confirmation_(disk_, rank_, request.resumed_session_id != SessionId{}) {
     disk_.attachments.add(get_info().session_id, state_);
@@ -294,6 +294,10 @@ class DiskAttachment final : public ReadingAttachment {
     co_return is_confirmed ? Status() : absl::UnavailableError("this server has been fenced");
   }
 
+  Task<> hasten_confirmation(log::PendingConfirmation confirmation) {
+    co_await stream_.writer->wait_until_confirmed(confirmation);
+  }
+
   // The operation that holds the disk may have committed, and been reported, before this server
   // learns of that. The caller repeats the read.
   Status check_no_hold() const {
@@ -304,6 +308,9 @@ class DiskAttachment final : public ReadingAttachment {
   Task<Result<BufferChain>> try_read(ByteRange range) override {
     VARVE_CO_RETURN_IF_ERROR(check_no_hold());
     const log::PendingConfirmation confirmation = stream_.writer->request_confirmation();
+    // The rounds of heartbeats are timed for the average read, which is then a busy reader's.
+    TaskGroup early_round;
+    if (is_overtaking_busy_readers()) early_round.spawn(hasten_confirmation(confirmation));
     const size_t max_patch_count = max_patches_per_block * range.get_block_count();
     std::optional<Semaphore::Permit> fragmented_read_permit;
     std::vector<Patch> patches;

@@ -50,8 +50,8 @@ void append_extent(std::vector<exports::AllocationExtent>& extents, uint64_t len
 }  // namespace
 
 Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::BlockMap& block_map,
-                                     ReadAhead& read_ahead, ByteRange range,
-                                     std::vector<Patch> patches) {
+                                     ReadQueue::Reader& reader, ReadAhead& read_ahead,
+                                     ByteRange range, std::vector<Patch> patches) {
   uint64_t patched_bytes = 0;
   for (const Patch& patch : patches) patched_bytes += patch.range.size();
   store::BlockReferences references;
@@ -75,7 +75,18 @@ Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::B
     if (patch.has_hashes) find_held_blocks(patch.range);
   });
   read_ahead.release_range(range);
-  VARVE_CO_RETURN_IF_ERROR(co_await store.read_blocks(references, blocks));
+  size_t missing_count = 0;
+  for (size_t index = 0; index < blocks.size(); ++index)
+    missing_count += blocks[index].empty() && !hashes[index].is_zero();
+  const auto read_slice = [&](size_t first_index, size_t block_count) -> Task<Status> {
+    const store::BlockReferences slice = slice_references(references, first_index, block_count);
+    co_return co_await store.read_blocks(slice,
+                                         std::span(blocks).subspan(first_index, block_count));
+  };
+  Task<Status> fetch = missing_count > 0 && reader.record_fetch(missing_count)
+                           ? reader.fetch_in_slices(blocks.size(), std::cref(read_slice))
+                           : store.read_blocks(references, blocks);
+  VARVE_CO_RETURN_IF_ERROR(co_await fetch);
 
   BufferChain chain;
   chain.reserve(blocks.size() + patches.size());
@@ -149,12 +160,14 @@ std::vector<exports::AllocationExtent> align_extents(
 
 exports::AllocationExtent merge_short_holes(std::span<const exports::AllocationExtent> extents,
                                             uint64_t min_hole_length) {
-  exports::AllocationExtent merged = extents.front();
-  for (size_t index = 1; !merged.is_zero && index + 1 < extents.size(); index += 2) {
-    if (extents[index].length >= min_hole_length) break;
-    merged.length += extents[index].length + extents[index + 1].length;
+  exports::AllocationExtent merged;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const exports::AllocationExtent& extent = extents[index];
+    // The last hole may continue beyond extents.
+    if (extent.is_zero && (extent.length >= min_hole_length || index + 1 == extents.size())) break;
+    merged.length += extent.length;
   }
-  return merged;
+  return merged.length == 0 ? extents.front() : merged;
 }
 
 Task<Status> prefetch_range(store::ObjectStore& store, const history::BlockMap& block_map,

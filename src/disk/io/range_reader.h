@@ -11,8 +11,8 @@ namespace varve::disk {
 
 // The patches have their bytes.
 Task<Result<BufferChain>> read_range(store::ObjectStore& store, const history::BlockMap& block_map,
-                                     ReadAhead& read_ahead, ByteRange range,
-                                     std::vector<Patch> patches);
+                                     ReadQueue::Reader& reader, ReadAhead& read_ahead,
+                                     ByteRange range, std::vector<Patch> patches);
 
 // Describes a non-empty prefix of range, which need not exceed max_extent_count extents.
 Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
@@ -24,8 +24,8 @@ Task<Result<std::vector<exports::AllocationExtent>>> read_allocation(
 std::vector<exports::AllocationExtent> align_extents(
     std::span<const exports::AllocationExtent> extents, uint64_t request_length);
 
-// Returns the first of extents. If it is data, it also covers the later data up to the first hole
-// of min_hole_length or more.
+// Returns the first of extents, after counting as data each hole below min_hole_length that data
+// follows.
 exports::AllocationExtent merge_short_holes(std::span<const exports::AllocationExtent> extents,
                                             uint64_t min_hole_length);
 

@@ -50,18 +50,38 @@ Task<> ReadAhead::run_segment(ByteRange range, const history::BlockMap& block_ma
   const auto segment = segments_.emplace(segments_.end(), range);
   Result<store::BlockReferences> blocks =
       co_await block_map.get_references(range.get_first_block(), range.get_block_count());
-  if (blocks.ok() && is_reader_fast) {
-    segment->hashes = blocks->hashes;
-    segment->blocks = (co_await store_.scan(*std::move(blocks))).value_or(store::ScannedBlocks());
-  } else if (blocks.ok()) {
-    (co_await store_.prefetch(*std::move(blocks))).IgnoreError();
+  if (blocks.ok()) {
+    const size_t block_count = blocks->hashes.size();
+    if (is_reader_fast) {
+      segment->hashes = blocks->hashes;
+      segment->contents.resize(block_count);
+    }
+    const auto fetch_slice = [&](size_t first_index, size_t slice_block_count) {
+      return fetch_blocks(*segment, first_index,
+                          slice_references(*blocks, first_index, slice_block_count));
+    };
+    const size_t stored_count = block_count - std::ranges::count(blocks->hashes, Hash{});
+    Task<Status> fetch = stored_count > 0 && reader_.record_fetch(stored_count)
+                             ? reader_.fetch_in_slices(block_count, fetch_slice)
+                             : fetch_blocks(*segment, 0, *std::move(blocks));
+    (co_await fetch).IgnoreError();
   }
   segment->is_fetched = true;
   has_fetched_segment_.notify_all();
-  if (!segment->blocks.contents.empty() && segment->unread_bytes > 0) {
+  if (!segment->reservations.empty() && segment->unread_bytes > 0) {
     co_await segment->is_read.wait_for(hold_timeout);
   }
   segments_.erase(segment);
+}
+
+Task<Status> ReadAhead::fetch_blocks(Segment& segment, size_t first_index,
+                                     store::BlockReferences blocks) {
+  if (segment.contents.empty()) co_return co_await store_.prefetch(std::move(blocks));
+  VARVE_CO_ASSIGN_OR_RETURN(store::ScannedBlocks scanned, co_await store_.scan(std::move(blocks)));
+  if (scanned.contents.empty()) co_return Status();
+  std::ranges::move(scanned.contents, &segment.contents[first_index]);
+  segment.reservations.push_back(std::move(scanned.reservation));
+  co_return Status();
 }
 
 bool ReadAhead::is_fetching(ByteRange range) const {
@@ -80,8 +100,9 @@ Task<> ReadAhead::wait_until_fetched(ByteRange range) {
 Buffer ReadAhead::find_block(uint64_t block, const Hash& hash) const {
   for (const Segment& segment : segments_) {
     const uint64_t index = block - segment.range.get_first_block();
-    if (index < segment.blocks.contents.size() && segment.hashes[index] == hash) {
-      return segment.blocks.contents[index];
+    if (index < segment.contents.size() && segment.hashes[index] == hash &&
+        !segment.contents[index].empty()) {
+      return segment.contents[index];
     }
   }
   return {};

@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "disk/io/read_queue.h"
 #include "disk/state/block_range.h"
 #include "history/block_map.h"
 #include "runtime/task_group.h"
@@ -13,7 +14,8 @@ namespace varve::disk {
 // Invariant: a block is handed out only for its hash, so no write or restore has to invalidate it.
 class ReadAhead {
  public:
-  explicit ReadAhead(store::ObjectStore& store) : store_(store) {}
+  ReadAhead(store::ObjectStore& store, ReadQueue::Reader& reader)
+      : store_(store), reader_(reader) {}
 
   // Called at the start of each read. block_map is used only during the call.
   void record_read(ByteRange range, const history::BlockMap& block_map);
@@ -30,14 +32,18 @@ class ReadAhead {
     ByteRange range;
     uint64_t unread_bytes = range.size();
     bool is_fetched = false;
-    std::vector<Hash> hashes;  // One per block of range.
-    store::ScannedBlocks blocks;
+    // For a fast reader, these two have an element per block of range.
+    std::vector<Hash> hashes;
+    std::vector<Buffer> contents;
+    std::vector<std::shared_ptr<void>> reservations;  // Of the memory of contents.
     Condition is_read;
   };
 
   Task<> run_segment(ByteRange range, const history::BlockMap& block_map, bool is_reader_fast);
+  Task<Status> fetch_blocks(Segment& segment, size_t first_index, store::BlockReferences blocks);
 
   store::ObjectStore& store_;
+  ReadQueue::Reader& reader_;
   // The latest run of adjacent reads, and how far it has been read ahead.
   ByteRange sequential_range_;
   uint64_t end_offset_ = 0;

@@ -1,5 +1,6 @@
 #include "disk/io/reading_attachment.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include "base/metrics.h"
@@ -11,11 +12,12 @@ namespace {
 constexpr Duration retry_delay = 100ms;
 constexpr int max_missing_object_count = 10;
 // A hole costs a client that asks for one extent at a time up to five round trips, which take
-// longer than reading this many zeros. It is also the cluster size of qcow2 and of QEMU's backups.
-constexpr uint64_t min_coarse_hole_length = 64 * kibibyte;
+// longer than reading this many zeros. A mirror allocates 64 KiB per block anyway, and at most five
+// times as much with this.
+constexpr uint64_t min_coarse_hole_length = 256 * kibibyte;
 // A client gets exact extents until it has been sent this many short holes, one per request.
 constexpr uint64_t max_exact_short_hole_count = 1024;
-constexpr size_t max_merged_extent_count = 64;
+constexpr size_t max_merged_extent_count = 128;
 
 void record_read() {
   Runtime::get_current().get_deferred_input().suspend();
@@ -23,7 +25,15 @@ void record_read() {
   read_count.Increment();
 }
 
+std::shared_ptr<ReadQueue> get_read_queue(ServerContext& context) {
+  if (context.read_queue == nullptr) context.read_queue = std::make_shared<ReadQueue>();
+  return context.read_queue;
+}
+
 }  // namespace
+
+ReadingAttachment::ReadingAttachment(ServerContext& context, exports::ExportInfo info)
+    : store_(context.store), info_(std::move(info)), reader_(get_read_queue(context)) {}
 
 Status ReadingAttachment::check_range(uint64_t offset, uint64_t length) const {
   // A restore can shrink a disk under its fenced attachments.
@@ -38,6 +48,8 @@ template <typename T, typename... Arguments>
 Task<Result<T>> ReadingAttachment::retry_request(
     Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange, Arguments...), uint64_t offset,
     uint64_t length, Arguments... arguments) {
+  reader_.begin_read();
+  const absl::Cleanup end_read = [this] { reader_.end_read(); };
   for (int missing_object_count = 0;;) {
     VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
     VARVE_CO_RETURN_IF_ERROR(get_close_reason());

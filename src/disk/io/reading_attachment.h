@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/io/range_reader.h"
+#include "disk/state/server_context.h"
 
 namespace varve::disk {
 
@@ -18,14 +19,14 @@ class ReadingAttachment : public exports::Attachment {
   Task<Status> prefetch(uint64_t offset, uint64_t length) final;
 
  protected:
-  ReadingAttachment(store::ObjectStore& store, exports::ExportInfo info)
-      : store_(store), info_(std::move(info)) {}
+  ReadingAttachment(ServerContext& context, exports::ExportInfo info);
 
   Status check_range(uint64_t offset, uint64_t length) const;
   store::ObjectStore& get_store() const { return store_; }
+  bool is_overtaking_busy_readers() const { return reader_.is_overtaking(); }
   // The patches have their bytes.
   Task<Result<BufferChain>> read_with_patches(ByteRange range, std::vector<Patch> patches) {
-    return read_range(store_, get_block_map(), read_ahead_, range, std::move(patches));
+    return read_range(store_, get_block_map(), reader_, read_ahead_, range, std::move(patches));
   }
 
   virtual const history::BlockMap& get_block_map() const = 0;
@@ -48,7 +49,8 @@ class ReadingAttachment : public exports::Attachment {
   store::ObjectStore& store_;
   exports::ExportInfo info_;
   uint64_t short_hole_count_ = 0;  // In the replies to requests for one extent.
-  ReadAhead read_ahead_{store_};
+  ReadQueue::Reader reader_;
+  ReadAhead read_ahead_{store_, reader_};
 };
 
 }  // namespace varve::disk

@@ -25,7 +25,7 @@ class SnapshotAttachment : public ReadingAttachment {
  public:
   SnapshotAttachment(exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
                      std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder)
-      : ReadingAttachment(holder->get_state().context.store, std::move(info)),
+      : ReadingAttachment(holder->get_state().context, std::move(info)),
         block_map_(std::move(block_map)),
         pin_(std::move(pin)),
         holder_(std::move(holder)) {}

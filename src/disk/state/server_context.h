@@ -8,6 +8,8 @@
 
 namespace varve::disk {
 
+class ReadQueue;
+
 struct DiskServerOptions {
   // Per server thread. A fold starts at fold_threshold_bytes or after max_fold_delay. Admission
   // follows the pace of the fold as the unfolded bytes approach max_unfolded_bytes. Both are up to
@@ -46,7 +48,8 @@ struct ServerContext : meta::NodeContext {
   history::HistoryContext& history;
   ThreadAssignment& thread_assignment;
   DiskServerOptions options;
-  ChecksumKey floor_key{};  // Read before the thread has a stream.
+  ChecksumKey floor_key{};                  // Read before the thread has a stream.
+  std::shared_ptr<ReadQueue> read_queue{};  // Created by the thread's first attachment.
 
   MonotonicTime get_deadline(Duration timeout) const {
     return runtime.get_monotonic_time() + timeout;

@@ -3,8 +3,8 @@
 namespace varve::disk {
 namespace {
 
-// Each period has blocks at its offsets 0, 2 and 4, and then a hole of 64 KiB.
-constexpr uint64_t period_size = 21 * block_size;
+// Each period has blocks at its offsets 0, 2 and 4, and then a hole of 256 KiB.
+constexpr uint64_t period_size = 69 * block_size;
 constexpr uint64_t period_count = 700;
 constexpr uint64_t disk_size = period_count * period_size;
 
@@ -32,11 +32,16 @@ TEST(AllocationWalkTest, LongWalkByOneExtentGetsShortHolesAsDataAndOtherRequests
     const uint64_t block = offset % period_size / block_size;
     const bool is_coarse = offset >= 512 * period_size;
     ASSERT_EQ(is_zero, block % 2 == 1) << "offset=" << offset;
-    const uint64_t expected_block_count = block == 5 ? 16 : is_coarse ? 5 : 1;
+    const uint64_t expected_block_count = block == 5 ? 64 : is_coarse ? 5 : 1;
     if (offset / period_size != 511) ASSERT_EQ(length, expected_block_count * block_size);
     offset += length;
   }
   EXPECT_EQ(get_first_extent(0, 100).length, block_size);
+  // A mirror or backup job asks at multiples of its cluster size, which are mostly within holes.
+  const exports::AllocationExtent from_short_hole = get_first_extent(block_size, 1);
+  EXPECT_FALSE(from_short_hole.is_zero);
+  EXPECT_EQ(from_short_hole.length, 4 * block_size);
+  EXPECT_TRUE(get_first_extent(disk_size - block_size, 1).is_zero);
 }
 
 }  // namespace
