@@ -6,3 +6,7 @@ target_link_libraries(local_store_benchmark PRIVATE varve_store_node varve_test_
 
 add_executable(many_packs_benchmark EXCLUDE_FROM_ALL many_packs_benchmark.cc)
 target_link_libraries(many_packs_benchmark PRIVATE varve_store_engine)
+
+add_executable(aged_store_benchmark EXCLUDE_FROM_ALL aged_store_benchmark.cc)
+target_include_directories(aged_store_benchmark PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(aged_store_benchmark PRIVATE varve_store_engine)

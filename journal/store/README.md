@@ -16,6 +16,9 @@ Generated by `scripts/index-journal`.
 | [Direct reads, and scans that bypass the cache](decisions/direct-reads-and-scans.md) | 2027-01-08 | current |
 | [Drop lists](decisions/drop-lists.md) | 2027-01-10 | current |
 | [Durable offsets are recorded before each root](decisions/durable-offsets.md) | 2027-01-10 | current |
+| [Helper loops for the index, instead of shards](decisions/helper-loops.md) | 2027-01-10 | current |
+| [The index within 0.7 GB of RAM per raw TB](decisions/index-memory.md) | 2027-01-10 | current |
+| [The index survives most changes of devices](decisions/index-through-device-changes.md) | 2027-01-10 | current |
 | [Location hints, and larger caches](decisions/location-hints.md) | 2027-01-10 | current |
 | [An LZ4 encoder for blocks](decisions/lz4-encoder.md) | 2027-01-10 | current |
 | [No periodic work follows the number of packs](decisions/pack-list-in-ranges.md) | 2027-01-10 | current |

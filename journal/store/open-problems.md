@@ -13,7 +13,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - The recorded offsets of a removed node stay in etcd, at up to 6 KiB for each of its clients, and every store's start reads them.
 - On five nodes, data that compresses 2× is [stored](decisions/small-locators.md#with-the-coded-log) 1.87 to 1.88 times, not 1.85. Device bytes miss their targets by 2% at 20,000 writes/s,
   and for unique data are 4.6, not 4, where some batches are coded.
-  Every owner keeps filters for locators.
 - The fold, the store and etcd [still cost](../disk/measurements/fold-cost.md) about 30 µs per write, not half of that.
 - Disks that hold the same data at different addresses [do not share their maps](../history/decisions/shared-hash-pages.md#limits), so such an upgrade of 64 disks computes to 2.4 times that of one, not 1.2.
 - [Aged, on 16 machines](decisions/default-layout.md#aged-on-sixteen-machines), stripes cost 12 to 18% more CPU time than copies. With copies, the write p99 exceeds 90 ms about every eighth second, for an unknown reason.

@@ -86,3 +86,9 @@ The linked entry says what happens without the rule. A row without a rule contin
 | An object that moves is not reported as missing. | `store.absence_needs_two_rounds` | `store_cluster`: `AbsenceNeedsTwoRounds` | [store-placement-and-repair](decisions/store-placement-and-repair.md) |
 | The packs of all devices of a node have distinct ids. | `store.pack_ids_are_reserved` | `store_cluster`: `PacksOfANodeWithoutEtcdStayWithinItsReservation` | [devices-as-members](../node/decisions/devices-as-members.md) |
 | | `store.changed_devices_skip_reserved_ids` | `store_cluster`: `KeepsObjectsOfDevicesThatWereUsedWithoutEachOther` | [devices-as-members](../node/decisions/devices-as-members.md) |
+| A filter that is read from a file is used only if it is intact. | `store.run_filters_are_verified` | `store`: `DamagedFilterRebuildsTheIndex` | [index-memory](decisions/index-memory.md) |
+| | `store.paged_marks_are_verified` | `store`: `DamagedFilterEndsTheSweepAndTheNextCycleSucceeds` | [index-memory](decisions/index-memory.md) |
+| A sweep begins only once the paged filters have every mark. | `store.completion_writes_paged_marks` | `store`: `CompletionWritesTheMarksThatAreHeldBack` | [index-memory](decisions/index-memory.md) |
+| A record that moves during a sweep is examined. | `store.sweep_sees_moved_records` | `store`: `RecordsThatMoveDuringASweepAreNeitherMissedNorKept` | [helper-loops](decisions/helper-loops.md) |
+| Tables survive a change of devices only if all directories were last used together. | `store.tables_need_shared_identity` | `store`: `ReturningFirstDirectoryDoesNotUndoAPut` | [index-through-device-changes](decisions/index-through-device-changes.md) |
+| No manifest is saved until the lost shards are restored. | `store.manifest_follows_restoration` | `store`: `PowerLossAtAnyTimeLosesNoEntry` | [index-through-device-changes](decisions/index-through-device-changes.md) |

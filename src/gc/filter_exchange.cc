@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "gc/gc_protocol.h"
+#include "runtime/combinators.h"
 
 namespace varve::gc {
 
@@ -12,27 +13,42 @@ namespace {
 // With a timeout per page, a slow peer could delay a sweep by that for each of 100,000 pages.
 constexpr Duration max_peer_lag = 1s;
 constexpr Duration max_mean_page_duration = 25ms;
+constexpr size_t max_concurrent_read_count = 32;
 
 }  // namespace
 
-GcFilterPage read_filter_page(const store::Subscription& subscription,
-                              const GcFilterRequest& request) {
+Task<Result<GcFilterPage>> read_filter_page(store::SavedMarks& marks, GcFilterRequest request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto subscription,
+                            marks.get_complete_subscription(GcEpoch{request.epoch()}));
+  struct FilterPart {
+    store::PartitionIndex partition;
+    uint64_t filter_offset, page_offset, size;
+  };
+  std::vector<FilterPart> parts;
   GcFilterPage page;
-  page.set_salt(subscription.get_salt());
-  const size_t page_size = std::min(request.page_size(), max_filter_page_size);
-  uint64_t offset = request.offset();
+  page.set_salt(subscription->get_salt());
+  const uint64_t max_page_size = std::min(request.page_size(), max_filter_page_size);
+  uint64_t offset = request.offset(), page_size = 0;
   for (const uint32_t partition : request.partitions()) {
-    if (partition >= store::partition_count || !subscription.partitions[partition]) {
-      page.add_block_counts(0);
-      continue;
-    }
-    const store::MarkFilter& filter = *subscription.filters[partition];
-    page.add_block_counts(filter.get_block_count());
-    const ByteSpan bytes = filter.get_bytes().subspan(std::min(offset, filter.get_size()));
-    page.mutable_data()->append(to_string_view(bytes), 0, page_size - page.data().size());
-    offset = subtract_saturating(offset, filter.get_size());
+    const uint64_t block_count =
+        partition < store::partition_count ? subscription->block_counts[partition] : 0;
+    page.add_block_counts(block_count);
+    const uint64_t filter_size = block_count * sizeof(store::BloomFilter::Block);
+    const uint64_t size =
+        std::min(subtract_saturating(filter_size, offset), max_page_size - page_size);
+    if (size > 0) parts.push_back({partition, offset, page_size, size});
+    page_size += size;
+    offset = subtract_saturating(offset, filter_size);
   }
-  return page;
+  page.mutable_data()->resize(page_size);
+  const MutableByteSpan data = std::as_writable_bytes(std::span(*page.mutable_data()));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(parts.size(), max_concurrent_read_count, [&](size_t index) {
+        const FilterPart& part = parts[index];
+        return marks.read_filter(subscription, part.partition, part.filter_offset,
+                                 data.subspan(part.page_offset, part.size));
+      }));
+  co_return page;
 }
 
 Task<store::PeerFilters> FilterFetcher::fetch_peer_filters(store::PartitionSet partitions) {

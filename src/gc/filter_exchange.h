@@ -10,9 +10,8 @@ namespace varve::gc {
 
 inline constexpr size_t max_filter_page_size = 256 * kibibyte;
 
-// subscription must be complete.
-GcFilterPage read_filter_page(const store::Subscription& subscription,
-                              const GcFilterRequest& request);
+// Fails unless the marks of the request's epoch are complete.
+Task<Result<GcFilterPage>> read_filter_page(store::SavedMarks& marks, GcFilterRequest request);
 
 // The PeerFilterFetcher of one sweep. It does not ask a node again after a failure.
 // Thread: owned by one event loop.

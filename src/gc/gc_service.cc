@@ -25,6 +25,27 @@ void count_incomplete_partitions(const store::SweepResult& sweep,
   }
 }
 
+// Whether find_live_objects asks this node first about the marks of partition.
+bool is_first_owner(const meta::NodeContext& context, const store::PartitionTable& table,
+                    store::PartitionIndex partition) {
+  for (const NodeId id : table.entries[partition].owners) {
+    if (id == context.node_id) return true;
+    if (context.membership.find_node(id) != nullptr &&
+        context.health.is_healthy(id, health::RequestKind::get)) {
+      return false;
+    }
+  }
+  return false;
+}
+
+store::PartitionSet select_first_partitions(const meta::NodeContext& context,
+                                            const store::PartitionTable& table) {
+  store::PartitionSet partitions;
+  for (store::PartitionIndex partition = 0; partition < store::partition_count; ++partition)
+    partitions[partition] = is_first_owner(context, table, partition);
+  return partitions;
+}
+
 }  // namespace
 
 namespace {
@@ -102,8 +123,11 @@ Task<Result<GcSubscription>> GcService::subscribe_to_marks(GcSubscribeRequest re
   // These include the partitions of misplaced and fallback copies. No other partition is swept.
   store::PartitionSet partitions;
   for (const auto partition : store_node_.get_held_partitions()) partitions.set(partition);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto subscription,
-                            co_await local_store_.get_saved_marks().subscribe(epoch, partitions));
+  const store::PartitionSet first_partitions =
+      select_first_partitions(context_, *store_node_.get_stripe_node().placement.get_table());
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto subscription,
+      co_await local_store_.get_saved_marks().subscribe(epoch, partitions, first_partitions));
   erasure_.observe_subscription(*subscription);
   GcSubscription response;
   response.set_id(get_value(subscription->id));
@@ -207,25 +231,34 @@ Task<Result<GcLookupResponse>> GcService::find_stored(GcLookup lookup) {
 
 Task<Result<GcLookupResponse>> GcService::find_unmarked(GcLookup lookup) {
   const GcEpoch epoch{lookup.epoch()};
-  const store::SavedMarks& marks = local_store_.get_saved_marks();
+  store::SavedMarks& marks = local_store_.get_saved_marks();
   GcLookupResponse response;
   const std::vector<Hash> hashes = parse_hashes(lookup);
+  const auto table = store_node_.get_stripe_node().placement.get_table();
+  std::vector<store::Mark> paged_marks;
+  std::vector<int> paged_indexes;
   for (size_t index = 0; index < hashes.size(); ++index) {
     const size_t later_index = std::min(index + 2 * store::prefetch_distance, hashes.size() - 1);
     marks.prefetch_mark(store::compute_mark(hashes[later_index], epoch));
     const store::Mark mark = store::compute_mark(hashes[index], epoch);
-    const bool is_marked =
-        marks.find_mark(epoch, mark).value_or(is_rule_enforced("gc.unknown_mark_is_live"));
-    response.add_is_match(!is_marked || !erasure_.find_mark(epoch, mark).value_or(true));
+    const std::optional<bool> is_marked = marks.find_mark(epoch, mark);
+    response.add_is_match(!is_marked.value_or(is_rule_enforced("gc.unknown_mark_is_live")) ||
+                          !erasure_.find_mark(epoch, mark).value_or(true));
+    // The later owners only correct false positives, which is not worth a read for each live block.
+    if (is_marked || !is_first_owner(context_, *table, store::get_partition(mark))) continue;
+    paged_marks.push_back(mark);
+    paged_indexes.push_back(static_cast<int>(index));
+  }
+  const std::vector<bool> is_unreached =
+      co_await marks.find_unreached_paged_marks(epoch, std::move(paged_marks));
+  for (size_t position = 0; position < is_unreached.size(); ++position) {
+    if (is_unreached[position]) response.set_is_match(paged_indexes[position], true);
   }
   co_return response;
 }
 
 Task<Result<GcFilterPage>> GcService::read_filters(GcFilterRequest request) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto subscription,
-      local_store_.get_saved_marks().get_complete_subscription(GcEpoch{request.epoch()}));
-  co_return read_filter_page(*subscription, request);
+  return read_filter_page(local_store_.get_saved_marks(), std::move(request));
 }
 
 Task<std::vector<bool>> GcService::find_live_blocks(GcEpoch epoch, std::vector<Hash> hashes) {

@@ -103,6 +103,7 @@ Node::~Node() {
   }
   if (store_loop_) {
     store_loop_->cancel_tasks();
+    for (NodeLoop& loop : store_helper_loops_) loop.cancel_tasks();
     store_loop_->destroy_object(gc_service_);
     store_loop_->destroy_object(store_node_);
   }
@@ -309,6 +310,9 @@ Task<Status> Node::start_store_role() {
   const meta::NodeContext context = co_await open_loop(*store_loop_);
   rpc::RpcServer& server = store_loop_->get_rpc_server();
   store::StoreNodeOptions options = options_.store;
+  for (Runtime* runtime : environment_.store_connection_runtimes)
+    options.index.helper_loops.push_back(
+        {runtime, &store_helper_loops_.emplace_back(*runtime).get_tasks()});
   options.local_store.scheduler.get_last_append_time = [this] { return last_append_time_.load(); };
   VARVE_CO_ASSIGN_OR_RETURN(store_node_,
                             co_await store::StoreNode::open(context, server, std::move(options)));

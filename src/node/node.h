@@ -99,6 +99,7 @@ class Node {
   std::optional<NodeLoop> store_loop_;
   std::optional<NodeLoop> admin_loop_;
   std::optional<NodeLoop> collection_loop_;
+  std::deque<NodeLoop> store_helper_loops_;
   std::deque<NodeLoop> upload_loops_;
   std::deque<NodeLoop> server_loops_;
 

@@ -68,7 +68,7 @@ struct NodeEnvironment {
   Runtime* log_runtime = nullptr;    // Required for the log role.
   Runtime* store_runtime = nullptr;  // Required for the store role.
   // Both are optional, and relieve store_runtime: of mark tasks and the collection of stripes, and
-  // while it is busy, of its connections.
+  // of the work on the index's runs and, while it is busy, of its connections.
   Runtime* collection_runtime = nullptr;
   std::vector<Runtime*> store_connection_runtimes;
   std::vector<Runtime*> server_runtimes;  // At least one for the server role.

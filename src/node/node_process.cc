@@ -52,7 +52,7 @@ uint32_t choose_server_thread_count(const ClusterConfig& config, const NodeConfi
 
 uint32_t choose_store_thread_count(const ClusterConfig& config, const NodeConfig& node) {
   if (node.store_thread_count != 0) return node.store_thread_count;
-  return std::clamp<size_t>(count_processors(config) / 4, 1, 4);
+  return std::clamp<size_t>(count_processors(config) / 4, 1, 8);
 }
 
 // Debian maps a host's own name to 127.0.1.1, whereas other hosts resolve it to an interface.

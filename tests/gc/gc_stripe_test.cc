@@ -392,6 +392,28 @@ TEST(GcStripeTest, CycleCompletesAPartlyReplicatedCopyOfAStripedBlock) {
   }
 }
 
+TEST(GcStripeTest, PagedMarksFreeADeadStripeAlsoWhileANodeIsDown) {
+  for (const bool is_node_down : {false, true}) {
+    StripedGcCluster cluster;
+    cluster.get_cluster_options().node.index.memory_bytes = 1;
+    for (const NodeId id : cluster.get_store_ids()) {
+      cluster.get_store_host(id).kill();
+      ASSERT_OK(cluster.restart_node(id));
+    }
+    ASSERT_OK(cluster.wait_until_repaired());
+    ASSERT_OK(cluster.call(cluster.delete_disk(1)));
+    if (is_node_down) cluster.get_store_host(cluster.owners[0]).kill();
+    cluster.run_for(10s);
+    for (int count = 0; count < 2; ++count) ASSERT_OK(cluster.run_cycle());
+    if (is_node_down) ASSERT_OK(cluster.restart_node(cluster.owners[0]));
+    EXPECT_THAT(cluster.get_store_host(cluster.owners[1]).get_disk().list_files("marks-0000000002"),
+                testing::SizeIs(1));
+    EXPECT_THAT(cluster.list_keys(cluster.owners[1]), testing::IsEmpty());
+    EXPECT_EQ(cluster.count_fragments(), 0) << "is_node_down=" << is_node_down;
+    EXPECT_OK(cluster.verify_all_disks());
+  }
+}
+
 // One collector reaches too few members, and retries after most others have finished.
 bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool restarts_node,
                           const GcRequests& requests = {}) {

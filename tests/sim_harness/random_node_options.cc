@@ -28,6 +28,10 @@ void draw_store_options(simulator::Random& random, store::StoreNodeOptions& stor
   local.max_pack_list_change_count = local.memtable_entry_count / 32;
   local.index_shard_count = random.draw_one_of({1, 2});
   local.index_cache_bytes = draw_kibibytes(random, {16, 1024});
+  // In 64 KiB, most filters of runs and of marks are paged.
+  store.index.memory_bytes = draw_kibibytes(random, {0, 64});
+  store.index.segment_page_count = random.draw_one_of({1, 256});
+  store.index.min_delegated_read_count = random.draw_one_of({1, 32});
   local.cleanup_delay = random.draw_one_of<Duration>({100ms, 3s});
   store.write_mark_interval = random.draw_one_of<Duration>({1s, 10s});
   store.repair_step_hash_count = random.draw_one_of({128, 65536});

@@ -1,5 +1,7 @@
 #include "store/local_store_harness.h"
 
+#include <absl/cleanup/cleanup.h>
+
 namespace varve::store {
 
 ObjectNumbers make_number_range(uint64_t first, uint64_t end, uint64_t step) {
@@ -63,7 +65,18 @@ Status LocalStoreHarness::mark_roots(const ObjectNumbers& roots) {
 }
 
 Status LocalStoreHarness::start() {
-  VARVE_ASSIGN_OR_RETURN(auto opened, run(LocalStore::open(host.get_runtime(), options)));
+  simulator::SimulatedRuntime& runtime = host.get_runtime();
+  index_options.helper_loops.clear();
+  std::vector<std::pair<simulator::SimulatedRuntime*, std::unique_ptr<TaskGroup>>> helpers;
+  for (size_t count = 0; count < helper_loop_count; ++count) {
+    helpers.emplace_back(&host.add_runtime(), std::make_unique<TaskGroup>());
+    index_options.helper_loops.push_back({helpers.back().first, helpers.back().second.get()});
+  }
+  // The host destroys the last object first, so the jobs end before the store.
+  const absl::Cleanup adopt_helpers = [&] {
+    for (auto& [helper, tasks] : helpers) host.adopt_object(*helper, std::move(tasks));
+  };
+  VARVE_ASSIGN_OR_RETURN(auto opened, run(LocalStore::open(runtime, options, index_options)));
   store = opened.get();
   host.get_runtime().run_in_scope([this] { store->enable_collection(epoch); });
   host.adopt_object(host.get_runtime(), std::move(opened));

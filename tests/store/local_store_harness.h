@@ -54,6 +54,8 @@ class LocalStoreHarness {
   simulator::Host& host = simulator.add_host("store");
   simulator::SimulatedDisk& disk = host.get_disk();
   LocalStoreOptions options = make_small_store_options();
+  IndexOptions index_options;
+  size_t helper_loop_count = 0;
   GcEpoch epoch{1};
   LocalStore* store = nullptr;
 };

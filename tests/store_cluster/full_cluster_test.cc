@@ -176,7 +176,8 @@ TEST(FullClusterTest, FullNodeThatStaysDoesNotBlockNarrowing) {
   StripeCluster cluster;
   const auto blocks = cluster.create_objects(60);
   ASSERT_OK(cluster.put(blocks));
-  limit_free_space(cluster, NodeId{5}, 64 * kibibyte);
+  cluster.run_for(2s);  // The node allocates the reserve file that its compaction needs.
+  limit_free_space(cluster, NodeId{5}, 0);
   cluster.remove_node(NodeId{6});
   cluster.run_for(70s);
   ASSERT_TRUE(cluster.get_placement().has_full_nodes());

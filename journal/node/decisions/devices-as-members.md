@@ -48,10 +48,8 @@ With a reserve of 12% instead of 3% it passes for all 100.
 
 ## What is left
 
-- **Two tests of collection fail with their fixed seeds,** since the simulator's random draws have shifted. With other seeds they fail as often before this change as after it:
-  `OnlyADisturbedCycleOnNearlyFullNodesEndsWithoutItsSlowestCollectors` 17 and 15 times of 40, and `FourRestartsPerCycleAtMostDoubleItAndStoredBytesStayLevel` 3 and 3 times of 24. [Both are explained](../../gc/bugs/tests-that-depended-on-their-seeds.md).
 - **A device of the store that stalls in a running node** still costs the node (KI-45). Leaving a device out takes a restart, which cannot end while the kernel holds a write. The store must be reopened within the process.
 - **Each change rebuilds the whole index** from the packs' footers, and forgets the deletions since the last compaction, because runs are spread over all devices. On a dense node that may exceed `lost_after`; it was not measured.
-  Runs and tables that describe only the packs of their own device would avoid it.
+  [Most changes now keep it](../../store/decisions/index-through-device-changes.md).
 - The store still infers a replaced directory from the count in its identities, and `confirm_empty` and `superseded` remain.
 - A node does not take a device of its store back by itself.

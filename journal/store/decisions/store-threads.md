@@ -62,8 +62,5 @@ In a profile of the aged owner with four threads, the sweep and its scans are ab
 
 ## What is left
 
-- **Shards** are still the way to five times. The owner's remaining work is look-ups, puts and reads, which only several engines divide. Connection loops can then forward each request to its shard,
-  if senders group a fold's keys by shard only when a message is large. `ShardId` already exists in the durable offsets.
-- **Index RAM** is unchanged, at 2.25 bytes per entry and 3.5 during a cycle. The target needs filters that are partitioned, so that a node can page out those of partitions for which it is not asked first,
-  and marks that are loaded for a part of the partitions at a time. Both need new formats, and stripe collection must then ask for marks by partition.
+- [Helper loops](helper-loops.md) later took the work on runs off the owner, and [paged filters](index-memory.md) bounded the index's RAM.
 - **Devices as members** [kept one increasing sequence of pack ids](../../node/decisions/devices-as-members.md#pack-ids) per shard, which the write mark, the pack list and the boundary of old packs assume.

@@ -12,8 +12,12 @@ class KeySample {
  public:
   explicit KeySample(size_t max_count) : max_count_(max_count) {}
 
+  // add_key ignores a mark whose rank is not below the limit.
+  static uint32_t get_rank(Mark mark) { return static_cast<uint32_t>(get_value(mark)); }
+  uint64_t get_rank_limit() const { return rank_limit_; }
+
   void add_key(const Hash& key, Mark mark) {
-    const auto rank = static_cast<uint32_t>(get_value(mark));
+    const uint32_t rank = get_rank(mark);
     if (rank >= rank_limit_) return;
     entries_.emplace_back(rank, key);
     if (entries_.size() <= max_count_) return;

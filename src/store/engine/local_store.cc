@@ -11,7 +11,7 @@ namespace {
 
 bool is_io_size(uint64_t size) { return size > 0 && size % io_alignment == 0; }
 
-Status validate_options(const LocalStoreOptions& options) {
+Status validate_options(const LocalStoreOptions& options, const IndexOptions& index_options) {
   const std::pair<bool, std::string_view> conditions[] = {
       {!options.directories.empty(), "directories is not empty"},
       {options.min_pack_size > 0 && options.min_pack_size <= options.max_pack_size &&
@@ -25,6 +25,9 @@ Status validate_options(const LocalStoreOptions& options) {
       {std::has_single_bit(options.index_shard_count) &&
            options.index_shard_count <= partition_count,
        "index_shard_count is a power of two up to 4096"},
+      {std::has_single_bit(index_options.segment_page_count) &&
+           index_options.segment_page_count <= 4096,
+       "segment_page_count is a power of two up to 4096"},
       {options.max_queued_bytes > 0 && options.max_open_pack_count > 0 &&
            options.memtable_entry_count > 0 && options.index_scan_page_count > 0,
        "max_queued_bytes, max_open_pack_count, memtable_entry_count and index_scan_page_count are "
@@ -74,9 +77,11 @@ Task<> LocalStore::Components::run_index_rebuilds() {
 }
 
 Task<Result<std::unique_ptr<LocalStore>>> LocalStore::open(Runtime& runtime,
-                                                           LocalStoreOptions options) {
-  VARVE_CO_RETURN_IF_ERROR(validate_options(options));
-  auto components = std::make_unique<Components>(std::move(options), runtime);
+                                                           LocalStoreOptions options,
+                                                           IndexOptions index_options) {
+  VARVE_CO_RETURN_IF_ERROR(validate_options(options, index_options));
+  auto components =
+      std::make_unique<Components>(std::move(options), std::move(index_options), runtime);
   VARVE_CO_ASSIGN_OR_RETURN(const PackId next_pack_id, co_await components->recovery.recover());
   components->writer.start(next_pack_id);
   VARVE_CO_RETURN_IF_ERROR(co_await components->space.refresh());

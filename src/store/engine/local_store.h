@@ -7,6 +7,7 @@
 
 #include "runtime/runtime.h"
 #include "store/engine/mark_filter.h"
+#include "store/index/index_options.h"
 #include "store/local_store_types.h"
 #include "store/mark.h"
 #include "store/object_store.h"
@@ -31,8 +32,8 @@ struct DropCandidates : ListHook {
 // before the LocalStore is destroyed. After a device failure every Task fails with kUnavailable.
 class LocalStore {
  public:
-  static Task<Result<std::unique_ptr<LocalStore>>> open(Runtime& runtime,
-                                                        LocalStoreOptions options);
+  static Task<Result<std::unique_ptr<LocalStore>>> open(Runtime& runtime, LocalStoreOptions options,
+                                                        IndexOptions index_options = {});
   LocalStore(const LocalStore&) = delete;
   ~LocalStore();
 

@@ -37,10 +37,11 @@ struct DropFilter {
 
 // The parts of the store, each of which uses only earlier ones, and the operations that span them.
 struct LocalStore::Components {
-  explicit Components(LocalStoreOptions store_options, Runtime& runtime)
+  Components(LocalStoreOptions store_options, IndexOptions index_options, Runtime& runtime)
       : options(std::move(store_options)),
         files(runtime.get_file_system(), options),
-        device(runtime, options.scheduler) {}
+        device(runtime, options.scheduler),
+        index_state(options, std::move(index_options)) {}
 
   // Runs task to its end even if the caller is cancelled.
   template <typename T>
@@ -70,7 +71,7 @@ struct LocalStore::Components {
   StoreFiles files;
   DeviceScheduler device;
   PackTable table{files};
-  IndexState index_state{options};
+  IndexState index_state;
   IndexWriter index_writer{options, files, table, index_state};
   IndexReader index_reader{options, files, table, index_state};
   PackReader reader{options, files, table, device};
@@ -81,8 +82,8 @@ struct LocalStore::Components {
   StoreRecovery recovery{files, table, pack_list, index_writer, reader};
   PutMarks put_marks{files, table, space};
   UnusedKeys& unused_keys = put_marks.get_unused_keys();
-  SavedMarks saved_marks{files, index_reader, space};
-  Sweeper sweeper{options, table, index_reader, put_marks, saved_marks};
+  SavedMarks saved_marks{files, index_state, index_reader, space};
+  Sweeper sweeper{options, table, index_state, index_reader, put_marks, saved_marks};
   Semaphore sweep_mutex{1};
   Compactor compactor{options, files,  table, pack_list, index_writer,
                       reader,  writer, space, device};

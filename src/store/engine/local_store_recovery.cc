@@ -12,7 +12,7 @@ namespace varve::store {
 
 namespace {
 constexpr size_t slice_entry_count = 2048;
-constexpr size_t max_concurrent_open_count = 32;
+constexpr size_t max_concurrent_open_count = 32, max_concurrent_footer_count = 8;
 }  // namespace
 
 Task<Result<PackId>> StoreRecovery::recover() {
@@ -34,6 +34,8 @@ Task<Result<PackId>> StoreRecovery::recover() {
   VARVE_CO_RETURN_IF_ERROR(co_await index_.load(first_unknown_pack));
 
   const PackId first_unindexed_pack = index_.get_first_unindexed_pack();
+  if (index_.has_lost_shards())
+    VARVE_CO_RETURN_IF_ERROR(co_await restore_lost_shards(first_unindexed_pack));
   for (const auto& [number, directory_index] : pack_files) {
     const auto pack_id = static_cast<PackId>(number);
     if (pack_id < first_unindexed_pack) continue;
@@ -130,6 +132,30 @@ Task<Status> StoreRecovery::rebuild_index() {
     VARVE_CO_ASSIGN_OR_RETURN(auto entries, co_await reader_.read_live_entries(*id));
     VARVE_CO_RETURN_IF_ERROR(co_await index_pack(*id, std::move(entries)));
   }
+  co_return Status();
+}
+
+Task<Status> StoreRecovery::restore_lost_shards(PackId end_pack_id) {
+  const auto read_lost_entries = [this](PackId id) -> Task<Result<std::vector<IndexEntry>>> {
+    VARVE_CO_ASSIGN_OR_RETURN(auto entries, co_await reader_.read_live_entries(id));
+    std::erase_if(entries, [&](const auto& entry) { return !index_.is_in_lost_shard(entry.hash); });
+    co_return entries;
+  };
+  for (auto id = table_.find_next_pack(); id && *id < end_pack_id;) {
+    std::vector<PackId> pack_ids;
+    std::vector<Task<Result<std::vector<IndexEntry>>>> reads;
+    for (; id && *id < end_pack_id && reads.size() < max_concurrent_footer_count;
+         id = table_.find_next_pack(*id)) {
+      pack_ids.push_back(*id);
+      reads.push_back(read_lost_entries(*id));
+    }
+    auto results = co_await wait_for_all(std::move(reads));
+    for (size_t index = 0; index < pack_ids.size(); ++index) {
+      VARVE_CO_RETURN_IF_ERROR(results[index]);
+      VARVE_CO_RETURN_IF_ERROR(co_await index_pack(pack_ids[index], *std::move(results[index])));
+    }
+  }
+  co_await index_.end_restoration();
   co_return Status();
 }
 

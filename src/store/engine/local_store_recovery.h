@@ -29,6 +29,7 @@ class StoreRecovery {
   // Adds a pack that the saved table lacks, and returns its live entries.
   Task<Result<std::vector<IndexEntry>>> adopt_pack(PackId pack_id, size_t directory_index);
   Task<Result<bool>> has_footer(PackId pack_id);
+  Task<Status> restore_lost_shards(PackId end_pack_id);
   Task<Status> index_pack(PackId pack_id, std::vector<IndexEntry> entries);
 
   StoreFiles& files_;

@@ -13,6 +13,8 @@ class MarkFilter {
  public:
   MarkFilter(uint64_t block_count, uint64_t salt) : filter_(block_count), salt_(salt) {}
 
+  static uint64_t compute_key(Mark mark, uint64_t salt) { return mix_bits(get_value(mark) ^ salt); }
+
   void insert(Mark mark) { filter_.insert(compute_key(mark)); }
   bool may_contain(Mark mark) const { return filter_.may_contain(compute_key(mark)); }
   void prefetch(Mark mark) const { filter_.prefetch(compute_key(mark)); }
@@ -24,7 +26,7 @@ class MarkFilter {
   MutableByteSpan get_bytes() { return filter_.get_bytes(); }
 
  private:
-  uint64_t compute_key(Mark mark) const { return mix_bits(get_value(mark) ^ salt_); }
+  uint64_t compute_key(Mark mark) const { return compute_key(mark, salt_); }
 
   BloomFilter filter_;
   uint64_t salt_;

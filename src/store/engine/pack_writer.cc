@@ -37,7 +37,9 @@ void PackWriter::set_pack_id_limit(PackId limit) {
 }
 
 void PackWriter::append(const EncodedObject& object, Priority priority, CommitSet& commits) {
-  Commit* commit = find_queued_put(object.hash);
+  // A repeated locator costs less than the search for it, and the newer entry replaces the older.
+  Commit* commit = object.bytes.empty() ? &enqueue(object, /*is_relocation=*/false)
+                                        : find_queued_put(object.hash);
   if (commit == nullptr) {
     commit = &enqueue(object, /*is_relocation=*/false);
     commit->put_hashes.insert({&commit->extent->get_entries().back().hash});

@@ -41,7 +41,8 @@ class PackWriter {
   // LocalStore documents it.
   void set_pack_id_limit(PackId limit);
 
-  // Queues object, unless a put of its hash is queued already. It is marked when it is durable.
+  // Queues object, unless it has contents and a put of its hash is queued already. It is marked
+  // when it is durable.
   void append(const EncodedObject& object, Priority priority, CommitSet& commits);
   // Queues a copy of the object at source, which replaces source if that is still live then.
   void relocate(const EncodedObject& object, const Location& source, Priority priority,

@@ -1,6 +1,9 @@
 #include "store/engine/saved_marks.h"
 
+#include <numeric>
+
 #include "base/safety_rule.h"
+#include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::store {
@@ -9,6 +12,27 @@ namespace {
 
 constexpr size_t words_per_partition_set = partition_count / 64;
 constexpr size_t sweep_counter_count = 3;
+constexpr uint64_t filter_bits_per_object = 10;
+// If filters are paged, the marks that wait for them take this fraction of the memory for marks.
+constexpr uint64_t pending_mark_divisor = 4;
+constexpr size_t max_concurrent_load_count = 16;
+
+// Returns the partitions whose filters do not fit in max_bytes.
+PartitionSet select_paged_partitions(std::span<const uint64_t> block_counts,
+                                     const PartitionSet& preferred_partitions, uint64_t max_bytes) {
+  uint64_t free_block_count = max_bytes / sizeof(BloomFilter::Block);
+  if (std::reduce(block_counts.begin(), block_counts.end()) <= free_block_count) return {};
+  free_block_count -= free_block_count / pending_mark_divisor;
+  PartitionSet paged_partitions;
+  for (const bool is_preferred : {true, false}) {
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      if (preferred_partitions[partition] != is_preferred) continue;
+      paged_partitions[partition] = block_counts[partition] > free_block_count;
+      if (!paged_partitions[partition]) free_block_count -= block_counts[partition];
+    }
+  }
+  return paged_partitions;
+}
 
 void append_partitions(const PartitionSet& partitions, std::vector<uint64_t>& words) {
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
@@ -68,20 +92,28 @@ Task<> SavedMarks::load() {
   const Status status = co_await file_.load(visit_record);
   if (!subscription_ || !(status.ok() || absl::IsDataLoss(status))) {
     subscription_.reset();
+    paged_filters_.clear();
     if (!absl::IsNotFound(status)) file_.discard();
   }
   file_.start_writing();
 }
 
 Task<bool> SavedMarks::load_record(MarkRecordKind kind, MarkFile::Words words) {
-  if (kind != MarkRecordKind::subscription) co_return apply_record(kind, words);
-  if (words.size() != 1 + words_per_partition_set) co_return false;
-  co_return co_await create_subscription(GcEpoch{words.front()},
-                                         decode_partitions(words.subspan(1)));
+  if (kind != MarkRecordKind::subscription) {
+    const bool is_completion = kind == MarkRecordKind::completion;
+    const Status status = co_await (is_completion ? paged_filters_.write_all_marks()
+                                                  : paged_filters_.wait_for_capacity());
+    co_return status.ok() && apply_record(kind, words);
+  }
+  const bool has_preference = words.size() == 1 + 2 * words_per_partition_set;
+  if (words.size() != 1 + words_per_partition_set && !has_preference) co_return false;
+  co_return co_await create_subscription(
+      GcEpoch{words.front()}, decode_partitions(words.subspan(1)),
+      has_preference ? decode_partitions(words.last(words_per_partition_set)) : PartitionSet());
 }
 
-Task<bool> SavedMarks::create_subscription(GcEpoch epoch, PartitionSet partitions) {
-  constexpr uint64_t filter_bits_per_object = 10;
+Task<bool> SavedMarks::create_subscription(GcEpoch epoch, PartitionSet partitions,
+                                           PartitionSet preferred_partitions) {
   if (epoch <= ended_epoch_) co_return false;
   auto subscription = std::make_shared<Subscription>();
   subscription->epoch = epoch;
@@ -92,6 +124,16 @@ Task<bool> SavedMarks::create_subscription(GcEpoch epoch, PartitionSet partition
     if (!partitions[partition]) continue;
     block_counts[partition] = BloomFilter::compute_block_count(
         index_.estimate_entry_count(partition), filter_bits_per_object);
+  }
+  subscription->block_counts = block_counts;
+  const uint64_t max_bytes = compute_max_memory_bytes();
+  // No mark of an earlier subscription may reach the new filters.
+  if (subscription_) releases_.spawn(release_subscription(std::move(subscription_)));
+  const PartitionSet paged_partitions = co_await paged_filters_.create_filters(
+      block_counts, select_paged_partitions(block_counts, preferred_partitions, max_bytes),
+      subscription->get_salt(), max_bytes / pending_mark_divisor);
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (paged_partitions[partition]) block_counts[partition] = 0;
     subscription->filter_bytes += block_counts[partition] * sizeof(BloomFilter::Block);
   }
   subscription->filters =
@@ -106,6 +148,7 @@ bool SavedMarks::apply_record(MarkRecordKind kind, MarkFile::Words words) {
   switch (kind) {
     case MarkRecordKind::marks:
       run_vectorized<insert_marks>(words, subscription_->filters);
+      paged_filters_.add_marks(words);
       return true;
     case MarkRecordKind::end_marker:
       subscription_->finished_task_ids.insert(MarkTaskId{words.front()});
@@ -133,7 +176,17 @@ void SavedMarks::end_cycle(GcEpoch epoch) {
   ended_epoch_ = std::max(ended_epoch_, epoch);
   if (!subscription_ || subscription_->epoch > epoch) return;
   releases_.spawn(release_subscription(std::move(subscription_)));
+  paged_filters_.clear();
   file_.discard();
+  if (paged_filters_.has_file() &&
+      space_.get_usage().object_count * filter_bits_per_object / 8 <= compute_max_memory_bytes()) {
+    releases_.spawn(paged_filters_.remove_file());
+  }
+}
+
+uint64_t SavedMarks::compute_max_memory_bytes() const {
+  const StoreUsage usage = space_.get_usage();
+  return compute_index_budget(index_options_, usage.capacity_bytes, usage.object_count).mark_bytes;
 }
 
 Status SavedMarks::check_epoch(GcEpoch epoch) const {
@@ -154,14 +207,15 @@ Status SavedMarks::check_id(SubscriptionId id) const {
   return make_error(StatusCode::kFailedPrecondition, "subscription_id={} has ended", id);
 }
 
-Task<Result<std::shared_ptr<const Subscription>>> SavedMarks::subscribe(GcEpoch epoch,
-                                                                        PartitionSet partitions) {
+Task<Result<std::shared_ptr<const Subscription>>> SavedMarks::subscribe(
+    GcEpoch epoch, PartitionSet partitions, PartitionSet preferred_partitions) {
   co_await wait_until_loaded();
   const Semaphore::Permit lock = co_await subscribe_mutex_.acquire();
   const bool is_new = !subscription_ || subscription_->epoch < epoch;
-  if (is_new && co_await create_subscription(epoch, partitions)) {
+  if (is_new && co_await create_subscription(epoch, partitions, preferred_partitions)) {
     std::vector words{get_value(epoch)};
     append_partitions(partitions, words);
+    if (!paged_filters_.is_empty()) append_partitions(preferred_partitions, words);
     file_.restart();
     file_.append(MarkRecordKind::subscription, words);
   }
@@ -173,6 +227,7 @@ Task<Status> SavedMarks::add_marks(SubscriptionId id, MarkFile::Words marks) {
   VARVE_CO_RETURN_IF_ERROR(check_id(id));
   // A late repetition of a task adds nothing, and worker threads now read the filters.
   if (!subscription_->is_complete) apply_and_append(MarkRecordKind::marks, marks);
+  VARVE_CO_RETURN_IF_ERROR(co_await paged_filters_.wait_for_capacity());
   co_return co_await file_.wait_for_capacity();
 }
 
@@ -192,6 +247,11 @@ Task<Status> SavedMarks::complete_marks(GcEpoch epoch, std::vector<MarkTaskId> t
     co_return make_error(StatusCode::kFailedPrecondition,
                          "epoch={} lacks the end markers of task_count={}", epoch, task_ids.size());
   }
+  // The sweep reads only the file.
+  if (is_rule_enforced("store.completion_writes_paged_marks")) {
+    VARVE_CO_RETURN_IF_ERROR(co_await paged_filters_.write_all_marks());
+    VARVE_CO_RETURN_IF_ERROR(check_epoch(epoch));
+  }
   apply_and_append(MarkRecordKind::completion, std::array{get_value(epoch)});
   co_return co_await file_.wait_until_durable();
 }
@@ -203,10 +263,50 @@ void SavedMarks::prefetch_mark(Mark mark) const {
 
 std::optional<bool> SavedMarks::find_mark(GcEpoch epoch, Mark mark) const {
   if (!subscription_ || subscription_->epoch != epoch || !subscription_->is_complete ||
-      !subscription_->partitions[get_partition(mark)]) {
+      !subscription_->filters[get_partition(mark)]) {
     return std::nullopt;
   }
   return subscription_->filters[get_partition(mark)]->may_contain(mark);
+}
+
+Task<std::vector<bool>> SavedMarks::find_unreached_paged_marks(GcEpoch epoch,
+                                                               std::vector<Mark> marks) {
+  if (!get_complete_subscription(epoch).ok()) co_return std::vector<bool>(marks.size());
+  co_return co_await paged_filters_.find_absent_marks(std::move(marks));
+}
+
+Task<Result<MarkFilters>> SavedMarks::load_paged_filters(
+    std::shared_ptr<const Subscription> subscription, PartitionSet partitions) {
+  if (paged_filters_.is_empty()) {
+    VARVE_CO_RETURN_IF_ERROR(check_epoch(subscription->epoch));
+    co_return MarkFilters();
+  }
+  std::vector<uint64_t> block_counts(partition_count);
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (partitions[partition] && !subscription->filters[partition])
+      block_counts[partition] = subscription->block_counts[partition];
+  }
+  MarkFilters filters =
+      co_await allocate_filters(std::move(block_counts), subscription->get_salt());
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      partition_count, max_concurrent_load_count, [&](size_t partition) -> Task<Status> {
+        if (!filters[partition]) co_return Status();
+        co_return co_await read_filter(subscription, partition, 0, filters[partition]->get_bytes());
+      }));
+  co_return filters;
+}
+
+Task<Status> SavedMarks::read_filter(std::shared_ptr<const Subscription> subscription,
+                                     PartitionIndex partition, uint64_t offset,
+                                     MutableByteSpan destination) {
+  if (const std::optional<MarkFilter>& filter = subscription->filters[partition]) {
+    copy_bytes(filter->get_bytes().subspan(offset, destination.size()), destination.data());
+    co_return Status();
+  }
+  VARVE_CO_RETURN_IF_ERROR(check_epoch(subscription->epoch));
+  const Status status = co_await paged_filters_.read_filter(partition, offset, destination);
+  VARVE_CO_RETURN_IF_ERROR(check_epoch(subscription->epoch));
+  co_return status;
 }
 
 Result<std::shared_ptr<const Subscription>> SavedMarks::get_complete_subscription(

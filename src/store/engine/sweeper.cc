@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "base/slices.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/record_key.h"
@@ -15,10 +16,12 @@ namespace {
 constexpr uint64_t range_filter_bytes = mebibyte;
 // The peers' filters are fetched for several ranges at once, until the local ones have this size.
 constexpr uint64_t batch_filter_bytes = 4 * mebibyte;
-// One scan alone would follow the latency of the device.
-constexpr size_t concurrent_scan_count = 4;
-// A scan reads the pages of this many steps at a time.
-constexpr uint32_t steps_per_read = 4;
+// One scan per helper loop would follow the latency of the device.
+constexpr size_t scans_per_loop = 2, min_scan_count = 4;
+// A job has this many times index_scan_page_count pages of each run at most.
+constexpr uint32_t steps_per_job = 16;
+// The records that the store's loop handles between two yields.
+constexpr size_t slice_record_count = 2048;
 // A checkpoint rewrites the pack table. It bounds what a restart repeats.
 constexpr uint64_t checkpoints_per_sweep = 16;
 constexpr uint64_t min_objects_per_checkpoint = 1'000'000;
@@ -32,53 +35,15 @@ PartitionSet select_partitions(const Subscription& subscription, const Partition
        partition < partition_count && filter_bytes < max_filter_bytes; ++partition) {
     if (!partitions[partition]) continue;
     selection.set(partition);
-    filter_bytes += subscription.filters[partition]->get_size();
+    filter_bytes += subscription.block_counts[partition] * sizeof(BloomFilter::Block);
   }
   return selection;
 }
 
-// By its own filter, each owner would keep different garbage, which scrubs and repairs would copy
-// to the others. Requiring all three filters would let one faulty filter delete every copy.
-[[gnu::always_inline, gnu::flatten]] inline bool is_marked_by_majority(
-    Mark mark, bool is_marked_locally, std::span<const MarkFilter> peer_filters) {
-  if (peer_filters.size() != 2 || peer_filters[0].may_contain(mark) == is_marked_locally) {
-    return is_marked_locally;
-  }
-  return peer_filters[1].may_contain(mark);
-}
-
-struct MarkedEntry {
-  Mark mark{};
-  bool is_marked = false;
-};
-
-// Sets results for entries, which belong to the partition of the filters, and adds the marks that
-// filter contains to found_marks.
-[[gnu::always_inline, gnu::flatten]] inline void test_marks(
-    std::span<const IndexEntry> entries, GcEpoch epoch, const MarkFilter& filter,
-    std::span<const MarkFilter> peer_filters, MarkFilter& found_marks,
-    std::span<MarkedEntry> results) {
-  for (size_t index = 0; index < entries.size(); ++index) {
-    results[index].mark = compute_mark(entries[index].hash, epoch);
-  }
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (index + prefetch_distance < entries.size()) {
-      const Mark later_mark = results[index + prefetch_distance].mark;
-      filter.prefetch(later_mark);
-      found_marks.prefetch(later_mark);
-      if (!peer_filters.empty()) peer_filters.front().prefetch(later_mark);
-    }
-    const Mark mark = results[index].mark;
-    const bool is_marked_locally = filter.may_contain(mark);
-    if (is_marked_locally) found_marks.insert(mark);
-    results[index].is_marked = is_marked_by_majority(mark, is_marked_locally, peer_filters);
-  }
-}
-
 // Unmapping the filters of a large partition would occupy the event loop.
-Task<> release_filters(PeerFilters filters) {
+Task<> release_filters(std::shared_ptr<const PeerFilters> filters) {
   co_await run_in_worker(
-      [owned = std::move(filters)]() mutable { return std::exchange(owned, {}).size(); });
+      [owned = std::move(filters)]() mutable { return std::exchange(owned, nullptr).use_count(); });
 }
 
 }  // namespace
@@ -101,13 +66,13 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PeerFilterFetcher fetch_
       std::max(table_.get_live_count() / checkpoints_per_sweep, min_objects_per_checkpoint);
   uint64_t saved_object_count = result.retained_count + result.deleted_count;
   PartitionSet batch = fetch_peer_filters ? PartitionSet() : partitions;
-  PeerFilters peer_filters(partition_count);
+  auto peer_filters = std::make_shared<const PeerFilters>(partition_count);
   for (PartitionIndex first = 0; first < partition_count; ++first) {
     if (!partitions[first] || result.swept_partitions[first]) continue;
     if (!batch[first]) {
       batch = select_partitions(*subscription, partitions, first, batch_filter_bytes);
       co_await release_filters(std::move(peer_filters));
-      peer_filters = co_await fetch_peer_filters(batch);
+      peer_filters = std::make_shared<const PeerFilters>(co_await fetch_peer_filters(batch));
     }
     // A node holds scattered partitions, and the index has next to nothing between them.
     const PartitionSet range = select_partitions(*subscription, batch, first, range_filter_bytes);
@@ -119,118 +84,137 @@ Task<Result<SweepResult>> Sweeper::sweep(GcEpoch epoch, PeerFilterFetcher fetch_
   }
   co_await release_filters(std::move(peer_filters));
   VARVE_CO_RETURN_IF_ERROR(co_await save_progress());
-  result.locators = {sole_locators_.take_keys(), duplicate_locators_.take_keys(),
-                     duplicate_objects_.take_keys()};
+  const auto take_keys = [this](SampleKind kind) { return samples_[get_value(kind)].take_keys(); };
+  result.locators = {take_keys(SampleKind::sole_locator), take_keys(SampleKind::duplicate_locator),
+                     take_keys(SampleKind::duplicate_object)};
   co_return result;
 }
 
 Task<Status> Sweeper::sweep_range(std::shared_ptr<const Subscription> subscription,
-                                  const PeerFilters& peer_filters, PartitionSet partitions,
-                                  SweepResult& result) {
+                                  std::shared_ptr<const PeerFilters> peer_filters,
+                                  PartitionSet partitions, SweepResult& result) {
   PartitionIndex first = partition_count, last = 0;
   std::vector<uint64_t> block_counts(partition_count);
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
     if (!partitions[partition]) continue;
     first = std::min(first, partition);
     last = partition;
-    block_counts[partition] = subscription->filters[partition]->get_block_count();
+    block_counts[partition] = subscription->block_counts[partition];
   }
   result.swept_partitions |= partitions;
-  const KeyRange range = KeyRange::from_partitions(first, last);
-  MarkFilters found_marks =
+  auto filters = std::make_shared<SweepFilters>();
+  VARVE_CO_ASSIGN_OR_RETURN(filters->loaded_filters,
+                            co_await saved_marks_.load_paged_filters(subscription, partitions));
+  filters->found_marks =
       co_await allocate_filters(std::move(block_counts), subscription->get_salt());
+  filters->subscription = std::move(subscription);
+  filters->peer_filters = std::move(peer_filters);
+
+  // A job misses a record that is moved or replaced after its snapshot, which would then look lost.
+  std::vector<IndexEntry> new_entries;
+  index_state_.observe_insertion = [&](const IndexEntry& entry) {
+    if (partitions[get_partition(entry.hash)] && is_rule_enforced("store.sweep_sees_moved_records"))
+      new_entries.push_back(entry);
+  };
+  absl::Cleanup end_observation = [this] { index_state_.observe_insertion = nullptr; };
+  const KeyRange range = KeyRange::from_partitions(first, last);
+  const size_t scan_count = std::bit_ceil(
+      std::max(scans_per_loop * index_state_.helpers.get_concurrency(), min_scan_count));
   // The key count is a multiple of 2^52, but may be 2^64.
-  const uint64_t part_size = (range.last_key - range.first_key) / concurrent_scan_count + 1;
+  const uint64_t part_size = (range.last_key - range.first_key) / scan_count + 1;
   const auto sweep_part = [&](size_t index) {
     const uint64_t first_key = range.first_key + index * part_size;
-    return sweep_keys(*subscription, peer_filters, {first_key, first_key + part_size - 1},
-                      found_marks, result);
+    return sweep_keys(filters, {first_key, first_key + part_size - 1}, result);
   };
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await for_each_concurrently(concurrent_scan_count, concurrent_scan_count, sweep_part));
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(scan_count, scan_count, sweep_part));
+  VARVE_CO_RETURN_IF_ERROR(co_await sweep_new_entries(new_entries, *filters, result));
+  std::move(end_observation).Invoke();
+
   // A mark without an object leaves, in 99 of 100 cases, a bit that no found object sets.
-  result.intact_partitions |=
-      co_await run_in_worker([subscription, found = std::move(found_marks)] {
-        PartitionSet intact_partitions;
-        for (size_t index = 0; index < found.size(); ++index) {
-          intact_partitions[index] = found[index] && found[index] == subscription->filters[index];
-        }
-        return intact_partitions;
-      });
+  result.intact_partitions |= co_await run_in_worker([owned = std::move(filters)]() mutable {
+    const std::shared_ptr<const SweepFilters> swept = std::move(owned);
+    PartitionSet intact_partitions;
+    for (PartitionIndex index = 0; index < partition_count; ++index) {
+      const std::optional<MarkFilter>& found = swept->found_marks[index];
+      intact_partitions[index] = found && *found == swept->get_own_filter(index);
+    }
+    return intact_partitions;
+  });
   co_return Status();
 }
 
-Task<Status> Sweeper::sweep_keys(const Subscription& subscription, const PeerFilters& peer_filters,
-                                 KeyRange range, MarkFilters& found_marks, SweepResult& result) {
-  ScanReadAhead read_ahead{.page_count = steps_per_read * options_.index_scan_page_count};
-  for (std::optional<uint64_t> key = range.first_key; key;) {
+Task<Status> Sweeper::sweep_keys(std::shared_ptr<SweepFilters> filters, KeyRange range,
+                                 SweepResult& result) {
+  while (true) {
     co_await yield_if_due(Priority::marking);
-    VARVE_CO_ASSIGN_OR_RETURN(IndexScan scan,
-                              co_await index_.scan({*key, range.last_key}, read_ahead));
-    VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(subscription.epoch));
-    supersede_older_copies(scan.entries);
-    std::erase_if(scan.entries, [&](const IndexEntry& entry) {
-      return is_fragment_key(entry.hash) || !found_marks[get_partition(entry.hash)];
-    });
-    const std::vector<Location> garbage =
-        select_garbage(subscription, peer_filters, scan.entries, found_marks);
+    SweepJob job{.filters = filters, .step_page_count = options_.index_scan_page_count};
+    VARVE_CO_ASSIGN_OR_RETURN(job.snapshot, co_await index_.take_snapshot(range, steps_per_job));
+    std::ranges::transform(samples_, job.rank_limits.begin(), &KeySample::get_rank_limit);
+    const uint64_t generation = index_state_.generation;
+    const uint64_t last_key = job.snapshot.range.last_key;
+    const Result<SweepFindings> findings =
+        co_await index_state_.helpers.run_job([job = std::move(job), &table = table_]() mutable {
+          return run_sweep_job(std::move(job), table);
+        });
+    // The next snapshot waits for the rebuild of the damaged index.
+    if (generation == index_state_.generation) index_state_.check_read(findings.status());
+    if (absl::IsDataLoss(findings.status())) continue;
+    VARVE_CO_RETURN_IF_ERROR(findings);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const uint64_t deleted_count,
+        co_await apply_findings(*findings, filters->subscription->epoch, result));
+    result.retained_count += findings->record_count - deleted_count;
+    if (last_key == range.last_key) co_return Status();
+    range.first_key = last_key + 1;
+  }
+}
+
+Task<Status> Sweeper::sweep_new_entries(std::vector<IndexEntry>& entries, SweepFilters& filters,
+                                        SweepResult& result) {
+  while (!entries.empty()) {
+    co_await yield_if_due(Priority::marking);
+    const size_t remaining_count = subtract_saturating(entries.size(), slice_record_count);
+    std::vector<IndexEntry> slice(entries.begin() + remaining_count, entries.end());
+    entries.resize(remaining_count);
+    table_.erase_deleted(slice);
+    sort_entries(slice);
+    SweepFindings findings;
+    examine_entries(slice, filters, /*rank_limits=*/{}, findings);
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await apply_findings(findings, filters.subscription->epoch, result));
+  }
+  co_return Status();
+}
+
+Task<Result<uint64_t>> Sweeper::apply_findings(const SweepFindings& findings, GcEpoch epoch,
+                                               SweepResult& result) {
+  VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(epoch));
+  for (const auto& [older, newest] : findings.duplicates) {
+    // The newest copy may have been found damaged since the job saw it.
+    if (table_.is_live(newest)) table_.supersede(older, newest);
+  }
+  for (size_t kind = 0; kind < sample_kind_count; ++kind) {
+    for (const auto& [key, mark] : findings.samples[kind]) samples_[kind].add_key(key, mark);
+  }
+  uint64_t deleted_count = 0;
+  for (const auto slice :
+       split_into_slices(std::span(findings.unmarked_locations), slice_record_count)) {
+    co_await yield_if_due(Priority::marking);
+    VARVE_CO_RETURN_IF_ERROR(saved_marks_.get_complete_subscription(epoch));
+    std::vector<Location> garbage;
+    for (const Location& location : slice) {
+      if (table_.is_live(location) && !put_marks_.is_marked(location)) garbage.push_back(location);
+    }
     // After a suspension here, a probe could have found an object present whose mark was checked.
     if (!is_rule_enforced("store.mark_deleted_atomically")) co_await sleep_for(1ms);
     for (const Location& location : garbage) {
       table_.mark_deleted(location);
       result.deleted_bytes += location.stored_size;
     }
-    result.deleted_count += garbage.size();
-    result.retained_count += scan.entries.size() - garbage.size();
-    key = scan.next_key;
+    deleted_count += garbage.size();
   }
-  co_return Status();
-}
-
-std::vector<Location> Sweeper::select_garbage(const Subscription& subscription,
-                                              const PeerFilters& peer_filters,
-                                              std::span<const IndexEntry> entries,
-                                              MarkFilters& found_marks) {
-  std::vector<MarkedEntry> results(entries.size());
-  for (size_t first = 0, end = 0; first < entries.size(); first = end) {
-    const PartitionIndex partition = get_partition(entries[first].hash);
-    while (end < entries.size() && get_partition(entries[end].hash) == partition) ++end;
-    run_vectorized<test_marks>(entries.subspan(first, end - first), subscription.epoch,
-                               *subscription.filters[partition], peer_filters[partition],
-                               *found_marks[partition], std::span(results).subspan(first));
-  }
-  std::vector<Location> garbage;
-  for (size_t index = 0; index < entries.size(); ++index) {
-    if (results[index].is_marked) {
-      sample_record(entries, index, results[index].mark);
-    } else if (!put_marks_.is_marked(entries[index].location)) {
-      garbage.push_back(entries[index].location);
-    }
-  }
-  return garbage;
-}
-
-void Sweeper::sample_record(std::span<const IndexEntry> entries, size_t index, Mark mark) {
-  const Hash& key = entries[index].hash;
-  const bool is_duplicate =
-      (index > 0 && have_same_prefix(key, entries[index - 1].hash)) ||
-      (index + 1 < entries.size() && have_same_prefix(key, entries[index + 1].hash));
-  if (entries[index].location.stored_size == 0) {
-    (is_duplicate ? duplicate_locators_ : sole_locators_).add_key(key, mark);
-  } else if (is_duplicate) {
-    duplicate_objects_.add_key(key, mark);
-  }
-}
-
-// A crash during compaction leaves two copies.
-void Sweeper::supersede_older_copies(std::vector<IndexEntry>& entries) {
-  const auto older_copies =
-      std::ranges::unique(entries, [this](const IndexEntry& newest, const IndexEntry& entry) {
-        if (entry.hash != newest.hash) return false;
-        table_.supersede(entry.location, newest.location);
-        return true;
-      });
-  entries.erase(older_copies.begin(), older_copies.end());
+  result.deleted_count += deleted_count;
+  co_return deleted_count;
 }
 
 }  // namespace varve::store

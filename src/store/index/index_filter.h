@@ -25,6 +25,18 @@ void run_vectorized(Arguments&&... arguments) {
 class BloomFilter {
  public:
   struct alignas(64) Block {
+    void insert(uint64_t key) {
+      const uint64_t bit_indexes = mix_bits(key);
+      for (size_t index = 0; index < words.size(); ++index)
+        words[index] |= get_bit(bit_indexes, index);
+    }
+    bool may_contain(uint64_t key) const {
+      const uint64_t bit_indexes = mix_bits(key);
+      uint64_t missing_bits = 0;
+      for (size_t index = 0; index < words.size(); ++index)
+        missing_bits |= ~words[index] & get_bit(bit_indexes, index);
+      return missing_bits == 0;
+    }
     bool operator==(const Block&) const = default;
 
     std::array<uint64_t, 8> words{};
@@ -34,22 +46,14 @@ class BloomFilter {
     return std::max<uint64_t>(1, divide_rounding_up(key_count * bits_per_key, 8 * sizeof(Block)));
   }
 
+  static uint64_t get_block_index(uint64_t key, uint64_t block_count) {
+    return (key & UINT32_MAX) * block_count >> 32;
+  }
+
   explicit BloomFilter(uint64_t block_count) : blocks_(block_count) {}
 
-  void insert(uint64_t key) {
-    const uint64_t bit_indexes = mix_bits(key);
-    std::array<uint64_t, 8>& words = blocks_[get_block_index(key)].words;
-    for (size_t index = 0; index < words.size(); ++index)
-      words[index] |= get_bit(bit_indexes, index);
-  }
-  bool may_contain(uint64_t key) const {
-    const uint64_t bit_indexes = mix_bits(key);
-    const std::array<uint64_t, 8>& words = blocks_[get_block_index(key)].words;
-    uint64_t missing_bits = 0;
-    for (size_t index = 0; index < words.size(); ++index)
-      missing_bits |= ~words[index] & get_bit(bit_indexes, index);
-    return missing_bits == 0;
-  }
+  void insert(uint64_t key) { blocks_[get_block_index(key)].insert(key); }
+  bool may_contain(uint64_t key) const { return blocks_[get_block_index(key)].may_contain(key); }
   void prefetch(uint64_t key) const { __builtin_prefetch(&blocks_[get_block_index(key)]); }
 
   bool operator==(const BloomFilter&) const = default;
@@ -62,7 +66,7 @@ class BloomFilter {
   static uint64_t get_bit(uint64_t bit_indexes, size_t word_index) {
     return uint64_t{1} << (bit_indexes >> (6 * word_index)) % 64;
   }
-  size_t get_block_index(uint64_t key) const { return (key & UINT32_MAX) * blocks_.size() >> 32; }
+  size_t get_block_index(uint64_t key) const { return get_block_index(key, blocks_.size()); }
 
   std::vector<Block> blocks_;
 };

@@ -12,7 +12,7 @@ constexpr size_t sort_slice_entry_count = 2048;
 // Reads the live entries of one run from start to end.
 class RunCursor {
  public:
-  RunCursor(IndexRun& run, const PackTable& table) : run_(&run), table_(&table) {}
+  RunCursor(const RunReader& run, const PackTable& table) : run_(&run), table_(&table) {}
 
   bool is_buffer_empty() const { return position_ == entries_.size(); }
   uint64_t get_key() const { return get_sort_key(entries_[position_].hash); }
@@ -23,7 +23,8 @@ class RunCursor {
     while (is_buffer_empty() && next_page_ < run_->get_info().page_count) {
       const uint32_t end =
           std::min(run_->get_info().page_count, next_page_ + index_transfer_page_count);
-      VARVE_CO_ASSIGN_OR_RETURN(entries_, co_await run_->read_pages({next_page_, end}));
+      entries_.clear();
+      VARVE_CO_RETURN_IF_ERROR(co_await run_->read_pages({next_page_, end}, entries_));
       table_->erase_deleted(entries_);
       next_page_ = end;
       position_ = 0;
@@ -32,7 +33,7 @@ class RunCursor {
   }
 
  private:
-  IndexRun* run_;
+  const RunReader* run_;
   const PackTable* table_;
   uint32_t next_page_ = 0;
   std::vector<IndexEntry> entries_;
@@ -40,7 +41,7 @@ class RunCursor {
 };
 
 // Moves entries to writer until its buffer is full or that of a cursor is empty.
-void merge_buffers(std::vector<RunCursor>& cursors, IndexRunWriter& writer) {
+void merge_buffers(std::vector<RunCursor>& cursors, RunWriter& writer) {
   while (!writer.is_buffer_full()) {
     RunCursor* lowest = &cursors.front();
     uint64_t lowest_key = UINT64_MAX;
@@ -71,20 +72,7 @@ IndexRuns select_merge_inputs(IndexRuns runs) {
   return runs;
 }
 
-Task<Result<uint64_t>> count_live_entries(const IndexRuns& runs, const PackTable& table) {
-  uint64_t live_count = 0;
-  for (const auto& run : runs) {
-    RunCursor cursor(*run, table);
-    while (true) {
-      VARVE_CO_RETURN_IF_ERROR(co_await cursor.fill_buffer());
-      if (cursor.is_buffer_empty()) break;
-      for (; !cursor.is_buffer_empty(); cursor.take_entry()) ++live_count;
-    }
-  }
-  co_return live_count;
-}
-
-Task<Status> merge_runs(const IndexRuns& runs, const PackTable& table, IndexRunWriter& writer) {
+Task<Status> merge_runs(const RunReaders& runs, const PackTable& table, RunWriter& writer) {
   std::vector<RunCursor> cursors;
   for (const auto& run : runs) cursors.emplace_back(*run, table);
   while (true) {
@@ -99,7 +87,7 @@ Task<Status> merge_runs(const IndexRuns& runs, const PackTable& table, IndexRunW
 }
 
 Task<Status> copy_memtable(const Memtable& memtable, KeyRange range, const PackTable& table,
-                           IndexRunWriter& writer) {
+                           RunWriter& writer) {
   std::vector<IndexEntry> entries;
   size_t slice_entry_count = 0;
   for (auto first = range.get_first_partition(); first <= range.get_last_partition();

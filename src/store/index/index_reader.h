@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include "store/index/index_state.h"
+#include "store/index/page_search.h"
 #include "store/pack/pack_table.h"
 
 namespace varve::store {
@@ -12,17 +13,11 @@ struct IndexScan {
   std::optional<uint64_t> next_key;
 };
 
-// What consecutive scans of one range have read of each run beyond their own entries. With it, a
-// scan of many small steps reads and verifies each page about once, in large requests.
-struct ScanReadAhead {
-  struct RunPages {
-    std::shared_ptr<IndexRun> run;
-    PageRange pages;
-    std::vector<IndexEntry> entries;
-  };
-
-  uint32_t page_count = 0;  // The least that is read of a run at a time, within the range.
-  std::vector<RunPages> runs;
+// Has every entry of range that is live when it is taken. Any event loop may read it.
+struct IndexSnapshot {
+  KeyRange range;
+  RunReaders runs;
+  std::vector<IndexEntry> memtable_entries;
 };
 
 // Searches the index. A result is exact at the moment at which its Task returns, so a caller acts
@@ -30,10 +25,7 @@ struct ScanReadAhead {
 class IndexReader {
  public:
   using Locations = std::vector<std::optional<Location>>;
-  struct Match {
-    size_t hash_index;
-    IndexEntry entry;
-  };
+  using Match = IndexMatch;
 
   IndexReader(const LocalStoreOptions& options, const StoreFiles& files, const PackTable& table,
               IndexState& state)
@@ -52,7 +44,8 @@ class IndexReader {
   std::vector<Match> find_cached_by_prefix(std::span<const Hash> hashes) const;
   // Returns the entries of a prefix of range, which are a few thousand at most.
   Task<Result<IndexScan>> scan(KeyRange range);
-  Task<Result<IndexScan>> scan(KeyRange range, ScanReadAhead& read_ahead);
+  // Covers a prefix of range that is at most step_count times as large as that of a scan.
+  Task<Result<IndexSnapshot>> take_snapshot(KeyRange range, uint32_t step_count);
   // Returns an upper bound.
   uint64_t estimate_entry_count(PartitionIndex partition) const;
   // Divides the live objects among the partitions in proportion to their entries.
@@ -60,37 +53,22 @@ class IndexReader {
 
  private:
   enum class SearchKind : uint8_t { newest_copy, all_copies, prefix };
-  struct PageRead {
-    std::shared_ptr<IndexRun> run;
-    uint32_t page_index;
-    std::vector<size_t> hash_indexes;
+  // A segment or a page of a run that may have a hash. It is valid until the next suspension.
+  struct Candidate {
+    const std::shared_ptr<IndexRun>* run;
+    uint32_t index;
+    uint32_t hash_index;
   };
+  using Candidates = absl::InlinedVector<Candidate, 256>;
   struct Search {
-    void add_if_matching(size_t hash_index, const IndexEntry& entry) {
-      const Hash& hash = hashes[hash_index];
-      if (kind == SearchKind::prefix ? have_same_prefix(entry.hash, hash) : entry.hash == hash)
-        matches.push_back({hash_index, entry});
-    }
-
     std::span<const Hash> hashes;
     SearchKind kind = SearchKind::newest_copy;
     uint32_t min_locator_time = 0;
-    std::vector<Match> matches;
-    std::map<std::pair<RunId, uint32_t>, PageRead> page_reads;
+    bool bypasses_cache = false;  // uncached_pages then has segments.
+    std::vector<Match> matches{};
+    std::vector<Candidate> uncached_pages{};
+    std::vector<Candidate> uncached_filters{};
   };
-  // A page that may have a hash.
-  struct Candidate {
-    const std::shared_ptr<IndexRun>* run;
-    uint32_t page_index;
-    size_t hash_index;
-    const std::vector<IndexEntry>* page = nullptr;
-    size_t position = 0;  // An estimate, within page.
-  };
-  using Candidates = absl::InlinedVector<Candidate, 32>;
-
-  static bool search_page(std::span<const IndexEntry> page, size_t position, size_t hash_index,
-                          Search& search);
-  static Task<Status> read_and_search_page(const PageRead& page_read, Search& search);
 
   // Includes the entries that are not live.
   Task<Result<Search>> run_search(std::span<const Hash> hashes, SearchKind kind,
@@ -98,25 +76,27 @@ class IndexReader {
   Task<Status> wait_until_intact();
   // Returns false if the search that began at generation must be repeated.
   bool accept_reads(uint64_t generation, const Status& read_status);
-  void prefetch(const Hash& hash, uint32_t min_locator_time) const;
   // Returns true if the hash itself has a live entry, and search needs no older one.
   bool search_memtables(size_t hash_index, Search& search) const;
-  void list_candidates(const Search& search, size_t hash_index, Candidates& candidates) const;
-  static void search_candidates(Candidates& candidates, Search& search);
-  // Leaves the pages that are not cached in page_reads.
+  void list_segments(const Search& search, uint32_t hash_index, Candidates& segments) const;
+  void list_pages(const Candidate& segment, Search& search, Candidates& pages) const;
+  static void search_cached_pages(const Candidates& pages, Search& search);
   Search search_memory(std::span<const Hash> hashes, SearchKind kind,
                        uint32_t min_locator_time = 0) const;
+  Task<> load_filter(std::shared_ptr<IndexRun> run, uint32_t segment_index);
+  Task<Status> search_uncached_pages(Search& search);
   std::vector<Match> select_prefix_matches(Search search) const;
   Locations select_locations(const Search& search) const;
   uint64_t count_memtable_entries(PartitionIndex partition) const;
-  KeyRange limit_scan_range(KeyRange range) const;
-  // Makes read_ahead hold the pages of prefix, of exactly the current runs.
-  Task<Status> read_scanned_pages(KeyRange prefix, KeyRange range, ScanReadAhead& read_ahead);
+  // Limits range to one shard, and to about page_count pages of each run and of the memtables.
+  KeyRange limit_scan_range(KeyRange range, uint32_t page_count) const;
+  void append_memtable_entries(KeyRange range, std::vector<IndexEntry>& entries) const;
 
   const LocalStoreOptions& options_;
   const StoreFiles& files_;
   const PackTable& table_;
   IndexState& state_;
+  TaskGroup filter_loads_;
 };
 
 }  // namespace varve::store

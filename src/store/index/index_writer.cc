@@ -1,9 +1,11 @@
 #include "store/index/index_writer.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
 
+#include "base/safety_rule.h"
 #include "runtime/combinators.h"
 #include "store/index/index_merge.h"
 
@@ -19,8 +21,18 @@ constexpr size_t max_concurrent_load_count = 8;
 // Flushes and merges go on without a manifest whose save takes longer. The previous one stays
 // valid, with its runs and a longer replay.
 constexpr Duration manifest_timeout = 1s;
-// A purge is due when the runs are sized for this many entries per live object.
+// Of both memtables, each of which can exceed memtable_entry_count by a pack.
+constexpr uint64_t memtable_bytes_per_entry = 256;
+// A purge is due when the runs have this many entries per live object.
 constexpr double max_entries_per_object = 1.2;
+
+Task<Result<WrittenRun>> write_run_file(RunWriter::Options options,
+                                        std::function<Task<Status>(RunWriter&)> source) {
+  RunWriter writer(std::move(options));
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.create_file());
+  VARVE_CO_RETURN_IF_ERROR(co_await source(writer));
+  co_return co_await writer.finish();
+}
 
 }  // namespace
 
@@ -28,7 +40,8 @@ IndexWriter::IndexWriter(const LocalStoreOptions& options, StoreFiles& files, Pa
                          IndexState& state)
     : options_(options), files_(files), table_(table), state_(state) {
   tasks_.spawn(run_flushes());
-  tasks_.spawn(run_merges());
+  for (size_t count = 0; count < state_.helpers.get_concurrency(); ++count)
+    tasks_.spawn(run_merges());
 }
 
 Task<Status> IndexWriter::load(PackId first_unknown_pack) {
@@ -51,27 +64,46 @@ Task<Status> IndexWriter::load_runs(PackId first_unknown_pack) {
     co_return make_error(StatusCode::kDataLoss, "pack_id={} has no saved state",
                          first_unknown_pack);
   }
-  const Semaphore::Permit lock = co_await merge_mutex_.acquire();
+  const Semaphore::Permit lock = co_await merge_slots_.acquire(UINT64_MAX);
+  publish_change();
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<RunFile> run_files, co_await list_run_files());
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       manifest.runs.size(), max_concurrent_load_count, [&](size_t index) -> Task<Status> {
         const RunInfo& info = manifest.runs[index];
         const auto file = std::ranges::find(run_files, info.run_id, &RunFile::run_id);
-        if (file == run_files.end())
-          co_return make_error(StatusCode::kDataLoss, "run_id={} has no file", info.run_id);
-        VARVE_CO_ASSIGN_OR_RETURN(
-            auto run, co_await IndexRun::load(files_, state_.cache, info, file->directory_index));
-        state_.shards[info.shard_index].push_back(std::move(run));
         next_run_id_ = std::max(next_run_id_, get_next(info.run_id));
+        Result<std::shared_ptr<IndexRun>> run = absl::NotFoundError("it has no file");
+        if (file != run_files.end()) {
+          run = co_await IndexRun::load(files_, state_.cache, state_.filter_cache, info,
+                                        file->directory_index);
+        }
+        if (run.ok()) state_.shards[info.shard_index].push_back(*run);
+        if (!absl::IsNotFound(run.status()) && !absl::IsDataLoss(run.status()))
+          co_return run.status();
+        if (lost_shards_.insert(info.shard_index).second) {
+          spdlog::warn("rebuilding a shard of the store index: shard_index={} run_id={} error={}",
+                       info.shard_index, info.run_id, run.status());
+        }
         co_return Status();
       }));
+  for (uint32_t index = 0; index < state_.shards.size(); ++index) {
+    if (lost_shards_.contains(index)) state_.shards[index].clear();
+  }
+  if (has_lost_shards()) restoration_end_ = manifest.first_unindexed_pack;
   first_unindexed_pack_ = manifest.first_unindexed_pack;
   publish_change();
   co_return co_await remove_unused_runs(std::move(run_files));
 }
 
+Task<> IndexWriter::end_restoration() {
+  lost_shards_.clear();
+  while (state_.frozen_memtable && flush_status_.ok()) co_await state_.has_changed.wait();
+  active_pack_count_ = max_memtable_pack_count;
+  finish_pack(PackId{get_value(restoration_end_) - 1});
+}
+
 Task<Status> IndexWriter::reset() {
-  const Semaphore::Permit merge_lock = co_await merge_mutex_.acquire();
+  const Semaphore::Permit merge_lock = co_await merge_slots_.acquire(UINT64_MAX);
   const Semaphore::Permit flush_lock = co_await flush_mutex_.acquire();
   // A manifest that is being saved names the runs that this removes.
   const Semaphore::Permit manifest_lock = co_await manifest_mutex_.acquire();
@@ -79,7 +111,8 @@ Task<Status> IndexWriter::reset() {
   state_.frozen_memtable.reset();
   for (IndexRuns& runs : state_.shards) runs.clear();
   ++state_.generation;
-  first_unindexed_pack_ = {};
+  first_unindexed_pack_ = restoration_end_ = {};
+  lost_shards_.clear();
   active_pack_count_ = 0;
   obsolete_runs_.clear();
   flush_status_ = merge_status_ = Status();
@@ -117,6 +150,7 @@ void IndexWriter::insert(const IndexEntry& entry) {
   if (const auto replaced = state_.active_memtable->insert(entry)) {
     table_.supersede(*replaced, entry.location);
   }
+  if (state_.observe_insertion && !state_.is_damaged) state_.observe_insertion(entry);
 }
 
 void IndexWriter::finish_pack(PackId pack_id) {
@@ -135,8 +169,7 @@ Task<Status> IndexWriter::wait_for_capacity() {
     if (state_.frozen_memtable &&
         state_.active_memtable->get_entry_count() >= options_.memtable_entry_count) {
       VARVE_CO_RETURN_IF_ERROR(flush_status_);
-    } else if (run_size_.max_shard_run_count > max_run_count_per_shard &&
-               !select_next_merge().empty()) {
+    } else if (run_size_.max_shard_run_count > max_run_count_per_shard && is_merge_due()) {
       // A rebuild is about to discard the runs that cannot be merged.
       if (absl::IsDataLoss(merge_status_)) break;
       VARVE_CO_RETURN_IF_ERROR(merge_status_);
@@ -149,7 +182,8 @@ Task<Status> IndexWriter::wait_for_capacity() {
 }
 
 uint64_t IndexWriter::get_memory_bytes() const {
-  return run_size_.memory_bytes + state_.active_memtable->get_memory_bytes() +
+  return run_size_.memory_bytes + state_.filter_cache.get_bytes() +
+         state_.active_memtable->get_memory_bytes() +
          (state_.frozen_memtable ? state_.frozen_memtable->get_memory_bytes() : 0);
 }
 
@@ -158,11 +192,19 @@ void IndexWriter::publish_change() {
   for (const IndexRuns& runs : state_.shards) {
     run_size_.max_shard_run_count = std::max(run_size_.max_shard_run_count, runs.size());
     for (const auto& run : runs) {
-      run_size_.file_bytes += run->get_file_size();
+      run_size_.file_bytes += run->get_reader()->get_layout().get_file_size();
       run_size_.memory_bytes += run->get_memory_bytes();
-      run_size_.filter_key_count += run->get_info().filter_key_count;
+      run_size_.entry_count += run->get_reader()->get_entry_count();
     }
   }
+  const uint64_t budget_bytes =
+      compute_index_budget(state_.index_options, get_capacity_bytes(options_, files_),
+                           table_.get_live_count())
+          .index_bytes;
+  const uint64_t other_bytes = table_.get_memory_bytes() + run_size_.memory_bytes +
+                               options_.memtable_entry_count * memtable_bytes_per_entry;
+  state_.filter_cache.set_max_bytes(
+      std::max(subtract_saturating(budget_bytes, other_bytes), budget_bytes / 8));
   state_.has_changed.notify_all();
 }
 
@@ -170,24 +212,53 @@ Task<Result<std::shared_ptr<IndexRun>>> IndexWriter::write_run(uint32_t shard_in
                                                                uint64_t max_entry_count,
                                                                RunSource source) {
   if (max_entry_count == 0) co_return nullptr;
-  const RunInfo info{.run_id = std::exchange(next_run_id_, get_next(next_run_id_)),
-                     .shard_index = static_cast<uint16_t>(shard_index),
-                     .has_keyed_checksums = 1,
-                     .filter_key_count = max_entry_count};
-  IndexRunWriter writer(files_);
-  const RunFile file{info.run_id, files_.select_run_directory(shard_index)};
-  Status status = co_await writer.create(state_.cache, info, file.directory_index);
-  if (status.ok()) status = co_await source(writer);
-  Result<std::shared_ptr<IndexRun>> run = status.ok() ? co_await writer.finish() : status;
-  if (!run.ok() || *run == nullptr) {
+  VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
+  const RunFile file{std::exchange(next_run_id_, get_next(next_run_id_)),
+                     files_.select_run_directory(shard_index)};
+  const uint64_t number = get_value(file.run_id);
+  const RunWriter::Options options{
+      .info = {.run_id = file.run_id,
+               .shard_index = static_cast<uint16_t>(shard_index),
+               .has_keyed_checksums =
+                   RunLayout::encode_format(state_.index_options.segment_page_count),
+               .filter_key_count = max_entry_count},
+      .index_key = files_.get_index_key(),
+      .path = files_.get_path(FileKind::run, number, file.directory_index),
+      .max_io_size = options_.max_io_size,
+      .max_kept_filter_bytes =
+          state_.filter_cache.get_free_bytes() / (2 * state_.helpers.get_concurrency())};
+  Result<WrittenRun> written = co_await state_.helpers.run_job(
+      [options, source = std::move(source)] { return write_run_file(options, source); });
+  // kDataLoss is the failure of an input, not of a write.
+  const Status status =
+      absl::IsDataLoss(written.status()) ? written.status() : files_.check_write(written.status());
+  if (!status.ok() || written->info.page_count == 0) {
     VARVE_CO_RETURN_IF_ERROR(co_await remove_run_file(file));
-  } else {
-    unsynced_runs_.push_back(file);
+    VARVE_CO_RETURN_IF_ERROR(status);
+    co_return nullptr;
   }
+  auto opened_file = co_await files_.open_file(FileKind::run, number, file.directory_index);
+  VARVE_CO_RETURN_IF_ERROR(files_.check_write(opened_file.status()));
+  auto run = std::make_shared<IndexRun>(
+      state_.cache, state_.filter_cache,
+      std::make_shared<const RunReader>(written->info, options.index_key, *std::move(opened_file),
+                                        std::move(written->summary)),
+      file.directory_index);
+  run->cache_filters(std::move(written->filters));
+  unsynced_runs_.push_back(file);
   co_return run;
 }
 
 Task<Status> IndexWriter::request_manifest() {
+  if (is_restoring() && is_rule_enforced("store.manifest_follows_restoration")) {
+    // No manifest names the runs that were written since the start.
+    for (const RunFile& file : std::vector(obsolete_runs_)) {
+      if (std::erase(unsynced_runs_, file) == 0) continue;
+      std::erase(obsolete_runs_, file);
+      VARVE_CO_RETURN_IF_ERROR(co_await remove_run_file(file));
+    }
+    co_return Status();
+  }
   const bool is_queued = queued_manifest_save_.has_value();
   const Future<Status> outcome =
       is_queued ? *queued_manifest_save_ : queued_manifest_save_.emplace();
@@ -250,41 +321,61 @@ Task<> IndexWriter::run_flushes() {
 Task<Status> IndexWriter::flush_memtable() {
   const Semaphore::Permit lock = co_await flush_mutex_.acquire();
   if (!state_.frozen_memtable) co_return Status();
-  const Memtable& memtable = *state_.frozen_memtable;
   IndexRuns new_runs;
-  for (uint32_t shard_index = 0; shard_index < state_.shards.size(); ++shard_index) {
+  const auto flush_shard = [&](size_t shard_index) -> Task<Status> {
     const KeyRange range = state_.get_shard_range(shard_index);
     uint64_t entry_count = 0;
     for (auto index = range.get_first_partition(); index <= range.get_last_partition(); ++index) {
-      entry_count += memtable.get_entry_count(index);
+      entry_count += state_.frozen_memtable->get_entry_count(index);
     }
-    auto run = co_await write_run(shard_index, entry_count, [&](IndexRunWriter& writer) {
-      return copy_memtable(memtable, range, table_, writer);
-    });
-    if (run.ok()) {
-      if (*run != nullptr) new_runs.push_back(*std::move(run));
-      continue;
-    }
+    RunSource source = [memtable = state_.frozen_memtable, range, this](RunWriter& writer) {
+      return copy_memtable(*memtable, range, table_, writer);
+    };
+    VARVE_CO_ASSIGN_OR_RETURN(auto run,
+                              co_await write_run(shard_index, entry_count, std::move(source)));
+    if (run != nullptr) new_runs.push_back(std::move(run));
+    co_return Status();
+  };
+  const Status status = co_await for_each_concurrently(
+      state_.shards.size(), state_.helpers.get_concurrency(), flush_shard);
+  if (!status.ok()) {
     for (const auto& new_run : new_runs) {
       VARVE_CO_RETURN_IF_ERROR(co_await remove_run_file(new_run->get_file()));
       std::erase(unsynced_runs_, new_run->get_file());
     }
-    co_return run.status();
+    co_return status;
   }
   for (auto& run : new_runs) state_.shards[run->get_info().shard_index].push_back(std::move(run));
   state_.frozen_memtable.reset();
   ++state_.generation;
   first_unindexed_pack_ = first_active_pack_;
+  if (first_unindexed_pack_ >= restoration_end_) restoration_end_ = {};
   publish_change();
   // The previous manifest stays valid, with a longer replay.
   co_return ignore_full_device(co_await request_manifest());
 }
 
+bool IndexWriter::is_merge_due() const {
+  return std::ranges::any_of(
+      state_.shards, [](const IndexRuns& runs) { return !select_merge_inputs(runs).empty(); });
+}
+
+bool IndexWriter::can_start_merge(uint32_t shard_index) const {
+  if (merging_shards_.empty()) return true;
+  const uint64_t capacity_bytes = get_capacity_bytes(options_, files_);
+  const uint64_t available_bytes =
+      std::min(files_.get_total_space().available_bytes,
+               subtract_saturating(capacity_bytes, table_.get_file_bytes() + run_size_.file_bytes));
+  return !merging_shards_.contains(shard_index) &&
+         available_bytes > run_size_.file_bytes + capacity_bytes / 20;
+}
+
 IndexRuns IndexWriter::select_next_merge() const {
   IndexRuns inputs;
   size_t max_run_count = 0;
-  for (const IndexRuns& runs : state_.shards) {
-    if (runs.size() <= max_run_count) continue;
+  for (uint32_t shard_index = 0; shard_index < state_.shards.size(); ++shard_index) {
+    const IndexRuns& runs = state_.shards[shard_index];
+    if (runs.size() <= max_run_count || !can_start_merge(shard_index)) continue;
     IndexRuns candidates = select_merge_inputs(runs);
     if (candidates.empty()) continue;
     inputs = std::move(candidates);
@@ -296,26 +387,29 @@ IndexRuns IndexWriter::select_next_merge() const {
 Task<> IndexWriter::run_merges() {
   while (files_.get_device_status().ok()) {
     while (select_next_merge().empty()) co_await state_.has_changed.wait();
-    Semaphore::Permit lock = co_await merge_mutex_.acquire();
+    Semaphore::Permit slot = co_await merge_slots_.acquire();
     IndexRuns inputs = select_next_merge();
     if (inputs.empty()) continue;
-    uint64_t entry_count = 0;
-    for (const auto& run : inputs) {
-      const RunInfo& info = run->get_info();
-      entry_count += std::min(info.filter_key_count, info.page_count * entries_per_index_page);
-    }
-    merge_status_ = co_await replace_runs(std::move(inputs), entry_count);
-    lock = {};
+    merge_status_ = co_await replace_runs(std::move(inputs));
+    slot = {};
     if (!merge_status_.ok()) co_await pause_after_error();
   }
   state_.has_changed.notify_all();
 }
 
-Task<Status> IndexWriter::replace_runs(IndexRuns inputs, uint64_t max_entry_count) {
+Task<Status> IndexWriter::replace_runs(IndexRuns inputs) {
   const uint32_t shard_index = inputs.front()->get_info().shard_index;
-  auto output = co_await write_run(shard_index, max_entry_count, [&](IndexRunWriter& writer) {
-    return merge_runs(inputs, table_, writer);
-  });
+  merging_shards_.insert(shard_index);
+  const absl::Cleanup end_merge = [&] {
+    merging_shards_.erase(shard_index);
+    state_.has_changed.notify_all();
+  };
+  uint64_t entry_count = 0;
+  for (const auto& run : inputs) entry_count += run->get_reader()->get_entry_count();
+  RunSource source = [readers = list_readers(inputs), this](RunWriter& writer) {
+    return merge_runs(readers, table_, writer);
+  };
+  auto output = co_await write_run(shard_index, entry_count, std::move(source));
   state_.check_read(output.status());
   VARVE_CO_RETURN_IF_ERROR(output.status());
   IndexRuns& runs = state_.shards[shard_index];
@@ -328,21 +422,20 @@ Task<Status> IndexWriter::replace_runs(IndexRuns inputs, uint64_t max_entry_coun
   co_return co_await request_manifest();
 }
 
+Task<Status> IndexWriter::purge_shard(uint32_t shard_index) {
+  const Semaphore::Permit slot = co_await merge_slots_.acquire();
+  while (!can_start_merge(shard_index)) co_await state_.has_changed.wait();
+  if (state_.shards[shard_index].empty()) co_return Status();
+  co_return co_await replace_runs(state_.shards[shard_index]);
+}
+
 Task<Status> IndexWriter::purge_dead_entries() {
-  if (run_size_.filter_key_count <= max_entries_per_object * table_.get_live_count()) {
-    co_return Status();
-  }
-  for (const IndexRuns& runs : state_.shards) {
-    const Semaphore::Permit lock = co_await merge_mutex_.acquire();
-    if (runs.empty()) continue;
-    IndexRuns inputs = runs;
-    const Result<uint64_t> live_count = co_await count_live_entries(inputs, table_);
-    state_.check_read(live_count.status());
-    const Status status = live_count.ok() ? co_await replace_runs(std::move(inputs), *live_count)
-                                          : live_count.status();
-    // The rebuild that damage causes leaves out the dead entries too.
-    if (!status.ok()) co_return absl::IsDataLoss(status) ? Status() : status;
-  }
+  if (run_size_.entry_count <= max_entries_per_object * table_.get_live_count()) co_return Status();
+  const Status status =
+      co_await for_each_concurrently(state_.shards.size(), state_.helpers.get_concurrency(),
+                                     std::bind_front(&IndexWriter::purge_shard, this));
+  // The rebuild that damage causes leaves out the dead entries too.
+  if (!status.ok()) co_return absl::IsDataLoss(status) ? Status() : status;
   // The replaced runs are removed when the last requested save has ended.
   const Semaphore::Permit lock = co_await manifest_mutex_.acquire();
   co_return Status();

@@ -1,17 +1,16 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
-
 #include "runtime/task_group.h"
 #include "store/index/index_state.h"
+#include "store/index/run_writer.h"
 #include "store/pack/pack_table.h"
 
 namespace varve::store {
 
 struct IndexSize {
   uint64_t file_bytes = 0;
-  uint64_t memory_bytes = 0;
-  uint64_t filter_key_count = 0;
+  uint64_t memory_bytes = 0;  // Without the filters that the FilterCache counts.
+  uint64_t entry_count = 0;
   size_t max_shard_run_count = 0;
 };
 
@@ -23,9 +22,17 @@ class IndexWriter {
   IndexWriter(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
               IndexState& state);
 
-  // Loads the saved runs, or resets the index if they are missing or damaged, or cover
+  // Loads the saved runs, or resets the index if the manifest is missing or damaged, or covers
   // first_unknown_pack, the first pack that the table lacks.
   Task<Status> load(PackId first_unknown_pack);
+  // load leaves a shard empty if one of its runs is missing or damaged. The caller then inserts the
+  // entries of those shards for all packs before get_first_unindexed_pack, and ends the
+  // restoration.
+  bool has_lost_shards() const { return !lost_shards_.empty(); }
+  bool is_in_lost_shard(const Hash& hash) const {
+    return lost_shards_.contains(get_partition(hash) / state_.partitions_per_shard);
+  }
+  Task<> end_restoration();
   // Durably empties the index, so that all packs must be replayed.
   Task<Status> reset();
   PackId get_first_unindexed_pack() const { return first_unindexed_pack_; }
@@ -45,7 +52,8 @@ class IndexWriter {
   uint64_t get_memory_bytes() const;
 
  private:
-  using RunSource = absl::FunctionRef<Task<Status>(IndexRunWriter&)>;
+  // It runs on a helper loop, and owns what it reads.
+  using RunSource = std::function<Task<Status>(RunWriter&)>;
 
   Task<Status> load_runs(PackId first_unknown_pack);
   // After the rollback of one device, several directories can have a file of the same id.
@@ -61,12 +69,18 @@ class IndexWriter {
   Task<> run_manifest_save(Future<Status> outcome);
   Task<Status> save_manifest();
   void publish_change();
+  bool is_restoring() const { return restoration_end_ != PackId{}; }
 
   Task<> run_flushes();
   Task<Status> flush_memtable();
   Task<> run_merges();
+  bool is_merge_due() const;
+  // The reserves cover the output of only one merge, so further ones need ample free space.
+  bool can_start_merge(uint32_t shard_index) const;
   IndexRuns select_next_merge() const;
-  Task<Status> replace_runs(IndexRuns inputs, uint64_t max_entry_count);
+  // Requires a merge slot and can_start_merge.
+  Task<Status> replace_runs(IndexRuns inputs);
+  Task<Status> purge_shard(uint32_t shard_index);
   Task<> pause_after_error();
 
   const LocalStoreOptions& options_;
@@ -77,6 +91,10 @@ class IndexWriter {
   PackId first_unindexed_pack_{};
   PackId first_active_pack_{};  // The frozen memtable ends before it.
   size_t active_pack_count_ = 0;
+  absl::flat_hash_set<uint32_t> lost_shards_;
+  // If not zero, the lost shards' entries of the packs before it are not all in runs. The loaded
+  // manifest then stays, so that a restart finds the same shards lost.
+  PackId restoration_end_{};
   std::vector<RunFile> obsolete_runs_;  // Removed after the next manifest is durable.
   std::vector<RunFile> unsynced_runs_;  // Their directory entries may not be durable.
   IndexSize run_size_;
@@ -86,7 +104,8 @@ class IndexWriter {
   Status merge_status_;
   Condition has_freed_space_;
   Semaphore flush_mutex_{1};
-  Semaphore merge_mutex_{1};
+  Semaphore merge_slots_{state_.helpers.get_concurrency()};
+  std::set<uint32_t> merging_shards_;
   Semaphore manifest_mutex_{1};
   TaskGroup tasks_;
 };

@@ -75,8 +75,9 @@ struct StoreNode::Components {
 Task<Result<std::unique_ptr<StoreNode>>> StoreNode::open(meta::NodeContext context,
                                                          rpc::RpcServer& server,
                                                          StoreNodeOptions options) {
-  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<LocalStore> store,
-                            co_await LocalStore::open(context.runtime, options.local_store));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      std::unique_ptr<LocalStore> store,
+      co_await LocalStore::open(context.runtime, options.local_store, options.index));
   auto components = std::make_unique<Components>(context, std::move(options), std::move(store));
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::Revision start_revision,

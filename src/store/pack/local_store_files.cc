@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/checksum.h"
+#include "base/safety_rule.h"
 
 namespace varve::store {
 
@@ -22,15 +23,17 @@ struct EnvelopeHeader {
   uint32_t payload_size = 0;
 };
 
-// Earlier releases append two words about pack numbers, which are ignored.
 struct Identity {
   StoreId store_id;
   uint64_t directory_count;
+  std::array<uint64_t, 2> unused_words{};  // Earlier releases have pack numbers here.
+  StoreId index_key{};                     // Zero in earlier releases, which use store_id.
 };
 
 Identity decode_identity(const Buffer& payload) {
   Identity identity{};
   std::memcpy(&identity, payload.data(), std::min(payload.size(), sizeof(identity)));
+  if (identity.index_key == StoreId{}) identity.index_key = identity.store_id;
   return identity;
 }
 
@@ -88,24 +91,24 @@ Task<Status> StoreFiles::open() {
     // A killed process may have left entries that are visible and not durable.
     VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(directory));
   }
-  std::vector<size_t> empty_indexes;
-  VARVE_CO_ASSIGN_OR_RETURN(store_id_, co_await load_identity(empty_indexes));
-  VARVE_CO_RETURN_IF_ERROR(co_await synchronize_replacement_flag(empty_indexes));
-  const bool is_new = store_id_ == StoreId{};
-  if (is_new) store_id_ = StoreId{Runtime::get_current().get_random() | 1};
+  VARVE_CO_ASSIGN_OR_RETURN(const Identities identities, co_await load_identities());
+  VARVE_CO_RETURN_IF_ERROR(co_await synchronize_replacement_flag(identities.empty_indexes));
+  const bool is_new = identities.store_id == StoreId{};
+  const bool keeps_index = identities.index_key != StoreId{};
+  store_id_ = is_new ? StoreId{Runtime::get_current().get_random() | 1} : identities.store_id;
+  index_key_ = keeps_index ? identities.index_key : store_id_;
   for (size_t index = 0; index < space_.size(); ++index) {
-    for (const FileKind kind : {FileKind::temporary, FileKind::journal}) {
-      VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
+    // Except for runs, derived files are valid only in the first directory.
+    std::vector kinds{FileKind::temporary, FileKind::journal};
+    if (!keeps_index) kinds.push_back(FileKind::run);
+    if (index > 0 || !keeps_index) kinds.insert(kinds.end(), {FileKind::manifest, FileKind::table});
+    if (index > 0 || is_new) {
+      kinds.insert(kinds.end(), {FileKind::reserve_file, FileKind::marks, FileKind::pack_list,
+                                 FileKind::pack_list_range});
     }
-    if (index == 0 && !is_new) continue;
-    // Derived files are valid only in an unchanged set, and except for runs in its first directory.
-    if (is_new) VARVE_CO_RETURN_IF_ERROR(co_await remove_files(FileKind::run, index));
-    for (const FileKind kind : {FileKind::manifest, FileKind::table, FileKind::reserve_file,
-                                FileKind::marks, FileKind::pack_list, FileKind::pack_list_range}) {
-      VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
-    }
+    for (const FileKind kind : kinds) VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
   }
-  const Identity identity{store_id_, space_.size()};
+  const Identity identity{store_id_, space_.size(), {}, index_key_};
   for (size_t index = 0; is_new && index < space_.size(); ++index) {
     VARVE_CO_RETURN_IF_ERROR(co_await save_envelope(
         FileKind::identity, 0, Buffer::copy_from(get_object_bytes(identity)), index));
@@ -114,28 +117,36 @@ Task<Status> StoreFiles::open() {
 }
 
 Task<Result<bool>> StoreFiles::detect_replaced_directory() {
-  std::vector<size_t> empty_indexes;
-  VARVE_CO_RETURN_IF_ERROR((co_await load_identity(empty_indexes)).status());
-  co_return !empty_indexes.empty();
+  VARVE_CO_ASSIGN_OR_RETURN(const Identities identities, co_await load_identities());
+  co_return !identities.empty_indexes.empty();
 }
 
-Task<Result<StoreId>> StoreFiles::load_identity(std::vector<size_t>& empty_indexes) {
-  std::vector<StoreId> store_ids;
+Task<Result<StoreFiles::Identities>> StoreFiles::load_identities() {
+  Identities result;
+  std::vector<Identity> identities;
   uint64_t former_count = 1;
   for (size_t index = 0; index < space_.size(); ++index) {
     const Result<Buffer> payload = co_await load_envelope(FileKind::identity, 0, index);
-    if (absl::IsNotFound(payload.status())) empty_indexes.push_back(index);
+    if (absl::IsNotFound(payload.status())) result.empty_indexes.push_back(index);
     if (absl::IsNotFound(payload.status()) || absl::IsDataLoss(payload.status())) continue;
     VARVE_CO_RETURN_IF_ERROR(payload.status());
-    const Identity identity = decode_identity(*payload);
-    if (identity.directory_count == space_.size()) store_ids.push_back(identity.store_id);
-    former_count = std::max(former_count, identity.directory_count);
+    identities.push_back(decode_identity(*payload));
+    former_count = std::max(former_count, identities.back().directory_count);
   }
-  if (space_.size() - empty_indexes.size() >= former_count) empty_indexes.clear();
-  const bool is_shared =
-      !store_ids.empty() &&
-      std::cmp_equal(std::ranges::count(store_ids, store_ids.front()), space_.size());
-  co_return is_shared ? store_ids.front() : StoreId{};
+  const bool has_first = result.empty_indexes.empty() || result.empty_indexes.front() != 0;
+  const bool has_damage = identities.size() + result.empty_indexes.size() < space_.size();
+  if (space_.size() - result.empty_indexes.size() >= former_count) result.empty_indexes.clear();
+  if (!has_first || has_damage) co_return result;
+  const bool is_shared = std::ranges::all_of(identities, [&](const Identity& identity) {
+    return identity.store_id == identities.front().store_id;
+  });
+  if (is_shared && identities.size() == space_.size() && former_count == space_.size())
+    result.store_id = identities.front().store_id;
+  // A store that ran without the first directory has forgotten the deletions in that directory's
+  // tables, and may have acknowledged puts of those objects.
+  if (is_shared || !is_rule_enforced("store.tables_need_shared_identity"))
+    result.index_key = identities.front().index_key;
+  co_return result;
 }
 
 // The flag precedes the new identities, after which a replaced directory looks like the others.

@@ -57,6 +57,8 @@ class StoreFiles {
   // Instead of open: returns whether that would find a replaced directory, and changes no file.
   Task<Result<bool>> detect_replaced_directory();
   StoreId get_store_id() const { return store_id_; }
+  // Keys the checksums of runs. It is the id that the store had when its index was begun.
+  StoreId get_index_key() const { return index_key_; }
   // True if open has found a directory without an identity, unless it was added to a complete set.
   // With several directories, it stays true in later processes until clear_replacement_flag.
   bool has_replaced_directory() const { return has_replaced_directory_; }
@@ -64,6 +66,7 @@ class StoreFiles {
   Task<Result<FileDirectories>> list_files(FileKind kind);
   Task<Result<std::vector<uint64_t>>> list_directory(FileKind kind, size_t directory_index);
 
+  std::string get_path(FileKind kind, uint64_t number, size_t directory_index) const;
   Task<Result<std::unique_ptr<File>>> open_file(FileKind kind, uint64_t number,
                                                 size_t directory_index = 0);
   Task<Result<std::unique_ptr<File>>> create_file(FileKind kind, uint64_t number,
@@ -102,12 +105,14 @@ class StoreFiles {
   size_t select_run_directory(uint32_t shard_index) const;
 
  private:
-  std::string get_path(FileKind kind, uint64_t number, size_t directory_index) const;
   Task<Status> remove_files(FileKind kind, size_t directory_index);
   Task<Result<Buffer>> read_file(std::string path, uint64_t max_size);
-  // Returns StoreId{} unless all directories have the same identity.
-  // Appends the index of each directory without an identity to empty_indexes, if they replace any.
-  Task<Result<StoreId>> load_identity(std::vector<size_t>& empty_indexes);
+  struct Identities {
+    StoreId store_id{};   // Zero unless the directories are exactly those of one store.
+    StoreId index_key{};  // Zero unless all that have an identity were last used together.
+    std::vector<size_t> empty_indexes{};  // The directories without one, if they replace any.
+  };
+  Task<Result<Identities>> load_identities();
   Task<Status> synchronize_replacement_flag(std::span<const size_t> empty_indexes);
   Task<Status> write_and_rename(FileKind kind, uint64_t number, Buffer envelope,
                                 size_t directory_index, uint64_t temporary_number);
@@ -115,6 +120,7 @@ class StoreFiles {
   FileSystem& file_system_;
   const LocalStoreOptions& options_;
   StoreId store_id_{};
+  StoreId index_key_{};
   bool has_replaced_directory_ = false;
   Status device_status_;
   std::vector<SpaceUsage> space_;

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <mutex>
 
 #include "base/safety_rule.h"
 
@@ -151,6 +152,7 @@ void PackTable::insert_pack(PackId pack_id, PackState pack) {
   update_totals(pack, 1);
   if (pack.is_sparse()) sparse_packs_.insert(pack_id);
   changed_packs_.insert(pack_id);
+  const std::lock_guard lock(layout_mutex_);
   pack_maps_[get_map_index(pack_id)][pack_id] = std::move(pack);
 }
 
@@ -172,7 +174,7 @@ void PackTable::open_pack(PackId pack_id, size_t directory_index) {
 void PackTable::extend_pack(PackId pack_id, std::span<const PackEntry> entries,
                             uint64_t file_size) {
   update_pack(pack_id, get_pack(pack_id), [&](PackState& pack) {
-    pack.object_count += entries.size();
+    std::atomic_ref(pack.object_count).fetch_add(entries.size(), std::memory_order_relaxed);
     pack.live_count += entries.size();
     for (const PackEntry& entry : entries) pack.live_bytes += get_packed_size(entry.stored_size);
     pack.file_size = pack.length = file_size;
@@ -191,7 +193,10 @@ void PackTable::shrink_pack(PackId pack_id, uint64_t hole_size) {
 
 void PackTable::erase_pack(PackId pack_id) {
   update_totals(get_pack(pack_id), -1);
-  pack_maps_[get_map_index(pack_id)].erase(pack_id);
+  {
+    const std::lock_guard lock(layout_mutex_);
+    pack_maps_[get_map_index(pack_id)].erase(pack_id);
+  }
   pack_ids_.erase(pack_id);
   sparse_packs_.erase(pack_id);
   changed_packs_.insert(pack_id);
@@ -221,6 +226,11 @@ PackState* PackTable::find_live_pack(const Location& location) {
 void PackTable::mark_deleted(const Location& location) {
   PackState* const live_pack = find_live_pack(location);
   if (live_pack == nullptr) return;
+  if (std::vector<uint64_t>& words = live_pack->deleted.words;
+      location.ordinal / 64 >= words.size()) {
+    const std::lock_guard lock(layout_mutex_);
+    words.resize(divide_rounding_up(live_pack->object_count, 64));
+  }
   update_pack(location.pack_id, *live_pack, [&](PackState& pack) {
     pack.deleted.insert(location.ordinal, pack.object_count);
     pack.live_bytes -= std::min(pack.live_bytes, get_packed_size(location.stored_size));

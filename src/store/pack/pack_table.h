@@ -3,7 +3,9 @@
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <set>
+#include <shared_mutex>
 
 #include "base/metrics.h"
 #include "base/slices.h"
@@ -16,6 +18,12 @@ inline bool has_ordinal(uint64_t word, uint32_t ordinal) {
   return (word >> (ordinal % 64) & 1) != 0;
 }
 
+// Reads a value that the store's loop may be changing.
+template <typename T>
+T load_relaxed(const T& value) {
+  return __atomic_load_n(&value, __ATOMIC_RELAXED);
+}
+
 // One bit per ordinal; it takes no memory until a bit is set.
 struct OrdinalSet {
   const uint64_t& get_word(uint32_t ordinal) const {
@@ -25,7 +33,8 @@ struct OrdinalSet {
   bool contains(uint32_t ordinal) const { return has_ordinal(get_word(ordinal), ordinal); }
   void insert(uint32_t ordinal, uint32_t object_count) {
     if (ordinal / 64 >= words.size()) words.resize(divide_rounding_up(object_count, 64));
-    words[ordinal / 64] |= uint64_t{1} << (ordinal % 64);
+    uint64_t& word = words[ordinal / 64];
+    std::atomic_ref(word).store(word | uint64_t{1} << (ordinal % 64), std::memory_order_relaxed);
   }
 
   std::vector<uint64_t> words;
@@ -63,6 +72,7 @@ Result<PackStates> decode_pack_states(ByteSpan payload);
 // while this table says that its location is live, and a deleted location never becomes live
 // again within a process. Closed packs are saved in groups; losing a saved state revives only
 // objects whose bytes are still in a pack.
+// Thread: owned by the store's loop, except for erase_deleted.
 class PackTable {
  public:
   explicit PackTable(StoreFiles& files) : files_(files) {}
@@ -105,18 +115,25 @@ class PackTable {
     return !has_ordinal(get_deletion_word(location), location.ordinal);
   }
   // Erases the entries whose location is not live. Unlike those of is_live, its cache misses
-  // overlap.
+  // overlap. On another event loop it may keep an entry that is deleted meanwhile.
   template <typename Entry>
   void erase_deleted(std::vector<Entry>& entries) const {
     std::array<const uint64_t*, 32> words{};
     size_t live_count = 0;
+    std::shared_lock lock(layout_mutex_);
+    size_t slice_count = 0;
     for (const std::span<Entry> slice : split_into_slices(std::span(entries), words.size())) {
+      if (++slice_count % slices_per_lock == 0) {
+        lock.unlock();
+        lock.lock();
+      }
       for (size_t index = 0; index < slice.size(); ++index) {
         words[index] = &get_deletion_word(slice[index].location);
         __builtin_prefetch(words[index]);
       }
       for (size_t index = 0; index < slice.size(); ++index) {
-        const bool is_deleted = has_ordinal(*words[index], slice[index].location.ordinal);
+        const bool is_deleted =
+            has_ordinal(load_relaxed(*words[index]), slice[index].location.ordinal);
         entries[live_count] = slice[index];
         live_count += is_deleted ? 0 : 1;
       }
@@ -168,6 +185,8 @@ class PackTable {
 
   // One map of a million packs would occupy the event loop for 50 ms whenever it is rehashed.
   static constexpr size_t pack_map_count = 61;
+  // Bounds the wait of the store's loop for another loop to about ten microseconds.
+  static constexpr size_t slices_per_lock = 16;
 
   static size_t get_map_index(PackId pack_id) { return get_value(pack_id) % pack_map_count; }
   PackState& get_pack(PackId pack_id) { return pack_maps_[get_map_index(pack_id)].at(pack_id); }
@@ -181,7 +200,7 @@ class PackTable {
   const uint64_t& get_deletion_word(const Location& location) const {
     static constexpr uint64_t full_word = UINT64_MAX;
     const PackState* pack = find_pack(location.pack_id);
-    if (pack == nullptr || location.ordinal >= pack->object_count) return full_word;
+    if (pack == nullptr || location.ordinal >= load_relaxed(pack->object_count)) return full_word;
     return pack->deleted.get_word(location.ordinal);
   }
   Task<Status> update_loss_marker();
@@ -191,6 +210,8 @@ class PackTable {
   void update_totals(const PackState& pack, int64_t sign);
 
   StoreFiles& files_;
+  // Held exclusively while a PackState or its deleted.words may move.
+  mutable std::shared_mutex layout_mutex_;
   std::array<PackMap, pack_map_count> pack_maps_;
   absl::btree_set<PackId> pack_ids_;
   absl::btree_set<PackId> sparse_packs_;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/client/store_client_options.h"
+#include "store/index/index_options.h"
 #include "store/local_store_types.h"
 #include "store/server/repair_pacer.h"
 
@@ -8,6 +9,7 @@ namespace varve::store {
 
 struct StoreNodeOptions {
   LocalStoreOptions local_store;
+  IndexOptions index{};
   StoreClientOptions peers;  // For repair requests to other nodes.
   // local_store.directories omits a failed device, which may return with its objects.
   bool has_excluded_device = false;

@@ -21,6 +21,11 @@ class StoreModel : public LocalStoreHarness {
     options.index_shard_count = random_.draw_one_of({1, 2, 4});
     options.index_cache_bytes = random_.draw_one_of<uint64_t>({0, 16 * kibibyte, mebibyte});
     options.cleanup_delay = random_.draw_one_of<Duration>({30ms, 1h});
+    index_options.memory_bytes =
+        random_.draw_one_of<uint64_t>({0, 0, 2 * kibibyte, 512 * kibibyte});
+    index_options.segment_page_count = random_.draw_one_of({1, 2, 256});
+    index_options.min_delegated_read_count = 1;
+    helper_loop_count = random_.draw_one_of({0, 3});
     options.space_poll_interval = 20ms;
     simulator.enable_random_fault_points();
   }

@@ -17,7 +17,8 @@ std::optional<Location> find_location(const Memtable& memtable, const Hash& hash
 
 TEST(BloomFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
   constexpr uint64_t key_count = 100'000;
-  BloomFilter filter(BloomFilter::compute_block_count(key_count, IndexRun::filter_bits_per_key));
+  BloomFilter filter(
+      BloomFilter::compute_block_count(key_count, RunLayout::small_run_bits_per_key));
   for (uint64_t number = 0; number < key_count; ++number) filter.insert(mix_bits(number));
   uint64_t false_positive_count = 0;
   for (uint64_t number = 0; number < key_count; ++number) {
@@ -88,11 +89,13 @@ TEST(MemtableTest, AgreesWithAnOrderedMapWhileItGrows) {
 TEST(MergePolicyTest, BoundsWriteAmplificationAndRunCount) {
   constexpr uint32_t flush_count = 40'000;  // About 10 G objects.
   IndexPageCache cache;
+  FilterCache filter_cache;
   IndexRuns runs;
   uint64_t written_page_count = 0;
   const auto add_run = [&](uint32_t page_count) {
-    runs.push_back(std::make_shared<IndexRun>(cache, RunInfo{.page_count = page_count}, StoreId{},
-                                              nullptr, BloomFilter(1)));
+    auto reader = std::make_shared<const RunReader>(RunInfo{.page_count = page_count}, StoreId{},
+                                                    nullptr, RunSummary());
+    runs.push_back(std::make_shared<IndexRun>(cache, filter_cache, std::move(reader), 0));
     written_page_count += page_count;
   };
   for (uint32_t flush_index = 0; flush_index < flush_count; ++flush_index) {
