@@ -12,10 +12,23 @@ bool mutates_key(const Transaction& transaction, const std::string& key) {
   return std::ranges::count(transaction.mutations, key, &Transaction::Mutation::key) > 0;
 }
 
+bool compares_key(const Transaction& transaction, const std::string& key) {
+  return std::ranges::count(transaction.comparisons, key, &Transaction::Comparison::key) > 0;
+}
+
 // Returns false, and leaves merged unchanged, if addition conflicts with it or does not fit.
 bool try_merge(Transaction& merged, const Transaction& addition) {
-  const auto is_mutated = [&](const auto& mutation) { return mutates_key(merged, mutation.key); };
-  if (std::ranges::any_of(addition.mutations, is_mutated)) return false;
+  std::vector<Transaction::Mutation> new_mutations;
+  for (const Transaction::Mutation& mutation : addition.mutations) {
+    const auto existing =
+        std::ranges::find(merged.mutations, mutation.key, &Transaction::Mutation::key);
+    if (existing == merged.mutations.end()) {
+      new_mutations.push_back(mutation);
+    } else if (existing->value != mutation.value || compares_key(merged, mutation.key) ||
+               compares_key(addition, mutation.key)) {
+      return false;
+    }
+  }
   std::vector<Transaction::Comparison> new_comparisons;
   for (const Transaction::Comparison& comparison : addition.comparisons) {
     const auto existing =
@@ -28,10 +41,10 @@ bool try_merge(Transaction& merged, const Transaction& addition) {
     }
   }
   const size_t operation_count = std::max(merged.comparisons.size() + new_comparisons.size(),
-                                          merged.mutations.size() + addition.mutations.size());
+                                          merged.mutations.size() + new_mutations.size());
   if (!merged.comparisons.empty() && operation_count >= max_guarded_operation_count) return false;
   std::ranges::move(new_comparisons, std::back_inserter(merged.comparisons));
-  std::ranges::copy(addition.mutations, std::back_inserter(merged.mutations));
+  std::ranges::move(new_mutations, std::back_inserter(merged.mutations));
   return true;
 }
 

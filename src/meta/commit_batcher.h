@@ -10,7 +10,8 @@
 namespace varve::meta {
 
 // Merges concurrent transactions into few, since etcd's cost is mostly per request.
-// Invariant: two transactions are merged only if neither mutates a key that the other uses.
+// Invariant: two transactions are merged only if neither mutates a key that the other uses,
+// except that both may make the same mutation of a key that neither compares.
 // Thread: owned by one event loop.
 class CommitBatcher {
  public:
