@@ -244,8 +244,8 @@ CLI::Option* add_time_option(CLI::App& app, const std::string& name, admin::Poin
 }
 
 CLI::Option* add_snapshot_option(CLI::App& app, admin::Point& target,
-                                 const std::string& description) {
-  return add_parsed_option(app, "--snapshot", "NAME", target, parse_snapshot_point,
+                                 const std::string& description, const std::string& name) {
+  return add_parsed_option(app, name, "NAME", target, parse_snapshot_point,
                            description + ", as the name of a snapshot");
 }
 

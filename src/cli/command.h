@@ -121,7 +121,8 @@ void add_point_options(CLI::App& app, const std::string& prefix, admin::Point& t
 CLI::Option* add_time_option(CLI::App& app, const std::string& name, admin::Point& target,
                              const std::string& description);
 CLI::Option* add_snapshot_option(CLI::App& app, admin::Point& target,
-                                 const std::string& description);
+                                 const std::string& description,
+                                 const std::string& name = "--snapshot");
 Result<Duration> parse_retention(std::string_view text);
 
 // One function per file of commands.

@@ -14,6 +14,12 @@ namespace {
 constexpr Duration request_timeout = 3s;
 constexpr size_t max_concurrent_read_count = 256;
 
+bool is_busy(const disk::DiskActivity& activity) {
+  return activity.read_iops() > 0 || activity.write_iops() > 0 || activity.queue_depth() > 0 ||
+         activity.throttled_fraction() > 0 ||
+         activity.history_quota_state() != disk::DiskActivity::UNRESTRICTED;
+}
+
 }  // namespace
 
 void ActivityCollector::add_disk(admin::Disk& disk, const disk::DiskRecord& record) {
@@ -85,6 +91,33 @@ Task<> ActivityCollector::read_heads() {
     // Each reader waits out at most one timeout, so an unavailable store delays a list only once.
     if (is_transient_error(head.status())) co_return;
   }
+}
+
+Task<std::vector<admin::Disk>> collect_busy_disks(
+    meta::NodeContext context, google::protobuf::RepeatedPtrField<std::string>& warnings) {
+  std::vector<admin::Disk> disks;
+  const auto query_node = [&](NodeId node_id) -> Task<> {
+    auto response = co_await disk::call_server_node<disk::ActivityResponse>(
+        context, node_id, disk::activity_method, disk::ActivityRequest(), request_timeout);
+    if (!response.ok()) {
+      warnings.Add(fmt::format("the disks of node {} are missing: {}", node_id, response.status()));
+      co_return;
+    }
+    for (disk::DiskActivity& activity : *response->mutable_disks()) {
+      if (!is_busy(activity)) continue;
+      admin::Disk& disk = disks.emplace_back();
+      disk.set_id(activity.disk_id());
+      disk.set_owner_node_id(get_value(node_id));
+      *disk.mutable_activity() = std::move(activity);
+    }
+  };
+  TaskGroup tasks;
+  for (const auto& [id, node] : context.membership.get_nodes()) {
+    if (!node.server_address().empty() && !node.is_removed() && node.state() == meta::NODE_STATE_UP)
+      tasks.spawn(query_node(id));
+  }
+  co_await tasks.wait_until_empty();
+  co_return disks;
 }
 
 }  // namespace varve::control

@@ -36,4 +36,9 @@ class ActivityCollector {
   std::vector<std::pair<admin::Disk*, Hash>> unread_heads_;
 };
 
+// Returns the disks with recent requests or a restriction, each with only its id, owner and
+// activity. Adds a warning for each server that does not respond.
+Task<std::vector<admin::Disk>> collect_busy_disks(
+    meta::NodeContext context, google::protobuf::RepeatedPtrField<std::string>& warnings);
+
 }  // namespace varve::control

@@ -23,6 +23,13 @@ inline disk::EntryRange convert_range(const admin::Range& range) {
   return {convert_point(range.first()), convert_point(range.last())};
 }
 
+// Zero if the disk is unowned, or its owner is fenced.
+inline NodeId find_owner_id(const disk::DiskRecord& record, const disk::StreamRecords& streams) {
+  const auto stream = streams.find(StreamId{record.owner_stream_id()});
+  const bool is_owned = stream != streams.end() && !stream->second.value.is_fenced();
+  return NodeId{is_owned ? stream->second.value.node_id() : 0};
+}
+
 inline admin::Disk convert_disk(const disk::DiskRecord& record, NodeId owner_id) {
   admin::Disk disk;
   disk.set_id(record.id());

@@ -218,7 +218,8 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
                      .is_image = request.is_image(),
                      .is_temporary = request.is_temporary(),
                      .source = request.size_bytes(),
-                     .id = DiskId{request.id()}};
+                     .id = DiskId{request.id()},
+                     .clone_size_bytes = request.clone_size_bytes()};
   if (request.has_version()) disk.source = convert_version(request.version());
   disk::SettingsChange settings;
   if (request.has_retention_ns()) {
@@ -229,6 +230,9 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
     settings.max_bytes_per_second = request.max_bytes_per_second();
   VARVE_CO_RETURN_IF_ERROR(
       co_await check_settings_fit_quota(context_.meta, request.name(), settings));
+  if (request.clone_size_bytes() != 0)
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await context_.membership.check_upgrade_is_complete("a larger clone"));
   if (request.has_label_list()) {
     VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a label"));
     *disk.settings.mutable_label_list() = request.label_list();

@@ -22,6 +22,8 @@ class ChangeExecutor {
   Task<Result<admin::ChangeResponse>> apply_change(admin::Change change,
                                                    meta::OperationGuard guard);
 
+  const ChangePolicy& get_policy() const { return policy_; }
+
  private:
   Task<Status> apply_change_without_result(const admin::Change& change,
                                            const meta::OperationGuard& guard);

@@ -7,6 +7,7 @@
 #include "control/group_handlers.h"
 #include "control/project_handlers.h"
 #include "control/snapshot_handlers.h"
+#include "control/usage_accountant.h"
 #include "control/usage_estimate.h"
 #include "store/controller/store_controller.h"
 
@@ -134,6 +135,10 @@ Task<Result<admin::QueryResponse>> ControlPlane::run_query(admin::Query query) {
   switch (query.query_case()) {
     case admin::Query::kListDisks:
       co_return co_await inspector_.list_disk_page(query.list_disks());
+    case admin::Query::kListBusyDisks:
+      co_return co_await inspector_.list_busy_disks(query.list_busy_disks());
+    case admin::Query::kReadUsage:
+      co_return co_await read_project_usage(context_, history_, query.read_usage());
     case admin::Query::kReportAttachments:
       co_return co_await inspector_.report_attachments(query.report_attachments());
     case admin::Query::kListLostStreams:
@@ -171,6 +176,7 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
   switch (query.query_case()) {
     case admin::Query::kGetStatus:
       *response.mutable_status() = co_await status_collector_.collect_status();
+      response.set_default_retention_ns(executor_.get_policy().default_retention.count());
       co_return Status();
     case admin::Query::kDescribeDisk: {
       VARVE_CO_ASSIGN_OR_RETURN(*response.mutable_details(),

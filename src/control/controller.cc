@@ -6,6 +6,7 @@
 #include "control/disk_inspector.h"
 #include "control/grant_revocation.h"
 #include "control/node_lifecycle.h"
+#include "control/usage_accountant.h"
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
 #include "disk/catalog/head_pins.h"
@@ -66,6 +67,7 @@ Task<> Controller::run_leader_tasks() {
   tasks.spawn(services_.clock.persist_uptime_periodically([this] { return is_in_outage(); }));
   tasks.spawn(services_.journal.watch_for_abandoned_records());
   tasks.spawn(deliver_revocations(context_));
+  tasks.spawn(account_usage_periodically(context_, services_.history));
   gc::GcScheduler gc_scheduler(context_, services_.gc_coordinator);
   tasks.spawn(run_periodic_task("recover_orphans", options_.orphan_recovery_interval, [this] {
     return services_.disks.call(&disk::DiskAdmin::recover_orphans);

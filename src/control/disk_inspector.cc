@@ -1,9 +1,10 @@
 #include "control/disk_inspector.h"
 
 #include "base/parse.h"
+#include "base/project_name.h"
 #include "control/activity_collector.h"
 #include "control/admin_conversions.h"
-#include "control/node_lifecycle.h"
+#include "control/nbd_addresses.h"
 #include "disk/catalog/catalog_index.h"
 #include "disk/catalog/projects.h"
 #include "history/history_queries.h"
@@ -11,15 +12,6 @@
 
 namespace varve::control {
 namespace {
-
-constexpr Duration address_ping_timeout = 250ms;
-constexpr size_t max_address_count = 8;
-
-NodeId find_owner_id(const disk::DiskRecord& record, const disk::StreamRecords& streams) {
-  const auto stream = streams.find(StreamId{record.owner_stream_id()});
-  const bool is_owned = stream != streams.end() && !stream->second.value.is_fenced();
-  return NodeId{is_owned ? stream->second.value.node_id() : 0};
-}
 
 disk::DiskKind get_kind(const admin::ListDisks& request) {
   if (request.are_published()) return disk::DiskKind::published_image;
@@ -89,25 +81,31 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisk
   co_return response;
 }
 
-Task<std::vector<std::string>> DiskInspector::rank_nbd_addresses(uint64_t disk_id,
-                                                                 NodeId owner_id) {
-  std::vector<meta::NodeRecord> nodes;
-  for (const auto& [id, node] : context_.membership.get_nodes()) {
-    if (meta::is_available_server(node) || id == owner_id) nodes.push_back(node);
+// It asks the owners first, so it reads the records of only the busy disks.
+Task<Result<admin::QueryResponse>> DiskInspector::list_busy_disks(admin::ListBusyDisks request) {
+  if (!request.project_name().empty())
+    VARVE_CO_RETURN_IF_ERROR(co_await disk::read_project(context_.meta, request.project_name()));
+  admin::QueryResponse response;
+  std::vector<admin::Disk> disks =
+      co_await collect_busy_disks(context_, *response.mutable_warnings());
+  std::vector<std::string> keys;
+  keys.reserve(disks.size());
+  for (const admin::Disk& disk : disks) keys.push_back(disk::get_disk_key(DiskId{disk.id()}));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context_.meta.get_many(std::move(keys)));
+  for (size_t index = 0; index < disks.size(); ++index) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto record,
+                              meta::parse_versioned<disk::DiskRecord>(entries[index]));
+    // A former owner may not know yet that it is fenced.
+    if (!record.exists() || disks[index].activity().counters().epoch() < record.value.epoch() ||
+        (!request.project_name().empty() &&
+         get_project_name(record.value.name()) != request.project_name())) {
+      continue;
+    }
+    admin::Disk& disk = *response.add_disks() =
+        convert_disk(record.value, NodeId{disks[index].owner_node_id()});
+    *disk.mutable_activity() = std::move(*disks[index].mutable_activity());
   }
-  if (nodes.empty()) co_return std::vector<std::string>();
-  const auto owner = std::ranges::find(nodes, get_value(owner_id), &meta::NodeRecord::id);
-  std::ranges::rotate(nodes, owner != nodes.end() ? owner : nodes.begin() + disk_id % nodes.size());
-  nodes.resize(std::min(nodes.size(), max_address_count));
-  // The recorded state lags a failure by seconds.
-  for (size_t attempt_count = 0; attempt_count < nodes.size(); ++attempt_count) {
-    if (co_await ping_node(context_, NodeId{nodes.front().id()}, address_ping_timeout)) break;
-    std::ranges::rotate(nodes, nodes.begin() + 1);
-  }
-  std::vector<std::string> addresses;
-  addresses.reserve(nodes.size());
-  for (const meta::NodeRecord& node : nodes) addresses.push_back(node.nbd_address());
-  co_return addresses;
+  co_return response;
 }
 
 Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
@@ -134,7 +132,8 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
     collector.add_disk(*details.mutable_disk(), disk.listing.record);
     co_await collector.collect_activities();
   }
-  for (std::string& address : co_await rank_nbd_addresses(disk.listing.record.id(), owner_id)) {
+  for (std::string& address :
+       co_await rank_nbd_addresses(context_, disk.listing.record.id(), owner_id)) {
     details.add_nbd_addresses(std::move(address));
   }
   co_return details;

@@ -16,15 +16,13 @@ class DiskInspector {
 
   // Temporary disks are not listed.
   Task<Result<admin::QueryResponse>> list_disk_page(admin::ListDisks request);
+  Task<Result<admin::QueryResponse>> list_busy_disks(admin::ListBusyDisks request);
   // Measuring the usage reads the addresses of much of the disk's map.
   Task<Result<admin::DiskDetails>> describe_disk(std::string name, bool measures_usage = false);
   Task<Result<admin::QueryResponse>> list_lost_streams();
   Task<Result<admin::QueryResponse>> report_attachments(std::string name);
 
  private:
-  // The owner comes first, and otherwise a node that depends on the disk, which spreads the load.
-  Task<std::vector<std::string>> rank_nbd_addresses(uint64_t disk_id, NodeId owner_id);
-
   meta::NodeContext context_;
   DiskAdminProxy disks_;
   history::HistoryContext& history_;

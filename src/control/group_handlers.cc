@@ -126,6 +126,8 @@ Task<Status> apply_group_change(meta::NodeContext context, admin::ChangeGroup ch
       co_return co_await disk::add_group_members(context.meta, change.name(), disk_names, guard);
     case admin::ChangeGroup::REMOVE:
       co_return co_await disk::remove_group_members(context.meta, change.name(), disk_names, guard);
+    case admin::ChangeGroup::SET:
+      co_return co_await disk::set_group_members(context.meta, change.name(), disk_names, guard);
     case admin::ChangeGroup::DELETE:
       co_return co_await disk::delete_group(context.meta, change.name(), guard);
     default:

@@ -33,6 +33,47 @@ void append_bucket(const history::TimelineBucket& bucket, admin::QueryResponse& 
   message.set_compressed_bytes(bucket.totals.compressed_bytes);
 }
 
+admin::QueryResponse convert_diff_page(history::DiffPage page, size_t max_extent_count,
+                                       admin::HistoryCursor cursor) {
+  if (page.extents.size() > max_extent_count) {
+    page.next_offset = page.extents[max_extent_count].offset;
+    page.extents.resize(max_extent_count);
+  }
+  admin::QueryResponse response;
+  for (const history::ChangedExtent& extent : page.extents) {
+    admin::Extent& message = *response.add_extents();
+    message.set_offset(extent.offset);
+    message.set_length(extent.length);
+  }
+  if (page.next_offset) {
+    cursor.set_offset(*page.next_offset);
+    *response.mutable_next_cursor() = cursor;
+  }
+  return response;
+}
+
+admin::Range convert_cursor(const admin::HistoryCursor& cursor) {
+  admin::Range range;
+  range.set_name(cursor.disk_name());
+  range.mutable_first()->set_sequence(cursor.first_sequence());
+  range.mutable_last()->set_sequence(cursor.last_sequence());
+  if (!cursor.first_snapshot().empty())
+    range.mutable_first()->set_snapshot(cursor.first_snapshot());
+  if (!cursor.last_snapshot().empty()) range.mutable_last()->set_snapshot(cursor.last_snapshot());
+  return range;
+}
+
+Task<Result<history::DiffPage>> compare_versions(history::HistoryContext& history,
+                                                 const disk::ResolvedVersion& first,
+                                                 const disk::ResolvedVersion& last,
+                                                 uint64_t offset) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto first_map, co_await history::open_block_map_at(
+                                                      history, first.head, first.sequence));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto last_map,
+                            co_await history::open_block_map_at(history, last.head, last.sequence));
+  co_return co_await history::find_changed_extents(history, *first_map, *last_map, offset);
+}
+
 }  // namespace
 
 Task<Result<history::DiskHead>> HistoryReader::load_head(admin::HistoryCursor cursor) {
@@ -114,6 +155,14 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_entries(size_t max_entry_
 
 Task<Result<admin::QueryResponse>> HistoryReader::read_diff_page(admin::ReadHistory request) {
   admin::HistoryCursor cursor = request.cursor();
+  if (request.range().first().has_snapshot() || request.range().last().has_snapshot()) {
+    co_return co_await read_snapshot_diff(request.range(), request.first_offset(),
+                                          get_max_count(request));
+  }
+  if (!cursor.first_snapshot().empty() || !cursor.last_snapshot().empty()) {
+    co_return co_await read_snapshot_diff(convert_cursor(cursor), cursor.offset(),
+                                          get_max_count(request));
+  }
   if (request.has_range()) {
     const admin::Range& range = request.range();
     VARVE_CO_ASSIGN_OR_RETURN(
@@ -136,21 +185,36 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_extents(size_t max_extent
                             co_await history::find_changed_extents(
                                 history_, head, SequenceNumber{cursor.first_sequence()},
                                 SequenceNumber{cursor.last_sequence()}, cursor.offset()));
-  if (page.extents.size() > max_extent_count) {
-    page.next_offset = page.extents[max_extent_count].offset;
-    page.extents.resize(max_extent_count);
+  co_return convert_diff_page(std::move(page), max_extent_count, std::move(cursor));
+}
+
+Task<Result<admin::QueryResponse>> HistoryReader::read_snapshot_diff(admin::Range range,
+                                                                     uint64_t offset,
+                                                                     size_t max_extent_count) {
+  const auto resolve_point = [&](const admin::Point& point) {
+    return disks_.call_on_admin_loop(&disk::DiskAdmin::resolve_version,
+                                     disk::DiskVersion{range.name(), convert_point(point)});
+  };
+  // The head of a state that is no snapshot can be collected once a newer one replaces it.
+  for (std::pair<Hash, Hash> failed_hashes;;) {
+    VARVE_CO_ASSIGN_OR_RETURN(const disk::ResolvedVersion first,
+                              co_await resolve_point(range.first()));
+    range.set_name(disk::format_qualified_name(first.record.name(), first.record.id()));
+    VARVE_CO_ASSIGN_OR_RETURN(const disk::ResolvedVersion last,
+                              co_await resolve_point(range.last()));
+    Result<history::DiffPage> page =
+        co_await compare_versions(history_, first, last, align_down(offset, block_size));
+    const std::pair hashes(first.head_hash, last.head_hash);
+    if (absl::IsNotFound(page.status()) && std::exchange(failed_hashes, hashes) != hashes) continue;
+    VARVE_CO_RETURN_IF_ERROR(page.status());
+    admin::HistoryCursor cursor;
+    cursor.set_disk_name(range.name());
+    cursor.set_first_sequence(get_value(first.sequence));
+    cursor.set_last_sequence(get_value(last.sequence));
+    if (first.snapshot) cursor.set_first_snapshot(first.snapshot->name);
+    if (last.snapshot) cursor.set_last_snapshot(last.snapshot->name);
+    co_return convert_diff_page(*std::move(page), max_extent_count, std::move(cursor));
   }
-  admin::QueryResponse response;
-  for (const history::ChangedExtent& extent : page.extents) {
-    admin::Extent& message = *response.add_extents();
-    message.set_offset(extent.offset);
-    message.set_length(extent.length);
-  }
-  if (page.next_offset) {
-    cursor.set_offset(*page.next_offset);
-    *response.mutable_next_cursor() = cursor;
-  }
-  co_return response;
 }
 
 Task<Result<WallTime>> HistoryReader::read_entry_time(history::DiskHead head, uint64_t sequence) {

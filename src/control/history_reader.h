@@ -32,6 +32,9 @@ class HistoryReader {
                                                   admin::HistoryCursor cursor);
   Task<Result<admin::QueryResponse>> read_extents(size_t max_extent_count,
                                                   admin::HistoryCursor cursor);
+  // One or both ends of range are snapshots.
+  Task<Result<admin::QueryResponse>> read_snapshot_diff(admin::Range range, uint64_t offset,
+                                                        size_t max_extent_count);
   Task<Result<admin::QueryResponse>> read_buckets(admin::HistoryCursor cursor,
                                                   admin::ReadTimeline request);
   Task<Result<WallTime>> read_entry_time(history::DiskHead head, uint64_t sequence);

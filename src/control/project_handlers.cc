@@ -17,6 +17,7 @@ void update_quota(const admin::ChangeProject& request, disk::Quota& quota) {
   if (request.has_max_disk_count()) quota.set_max_disk_count(request.max_disk_count());
   if (request.has_max_provisioned_bytes())
     quota.set_max_provisioned_bytes(request.max_provisioned_bytes());
+  if (request.has_max_history_bytes()) quota.set_max_history_bytes(request.max_history_bytes());
   if (request.has_max_retention_ns()) quota.set_max_retention_ns(request.max_retention_ns());
   if (request.has_max_iops()) quota.set_max_iops(request.max_iops());
   if (request.has_max_bytes_per_second())

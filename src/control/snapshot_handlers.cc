@@ -10,10 +10,12 @@ Task<Result<admin::ChangeResponse>> create_snapshot(DiskAdminProxy disks,
                                                     meta::OperationGuard guard) {
   admin::ChangeResponse response;
   if (request.has_group_name()) {
+    std::optional<WallTime> time;
+    if (request.has_group_time_ns()) time = WallTime(Duration(request.group_time_ns()));
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto snapshots,
         co_await disks.call_on_admin_loop(&disk::DiskAdmin::snapshot_group, request.group_name(),
-                                          request.name(), guard));
+                                          request.name(), guard, time));
     response.mutable_snapshots()->Add(snapshots.begin(), snapshots.end());
   } else {
     VARVE_CO_ASSIGN_OR_RETURN(*response.add_snapshots(),

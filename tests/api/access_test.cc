@@ -24,9 +24,11 @@ struct Step {
 
 // Every step succeeds after the earlier ones.
 constexpr Step steps[] = {
+    {"GetCluster", Need::certificate, "/v1/cluster"},
     {"ListProjects", Need::certificate, "/v1/projects"},
     {"CreateProject", Need::certificate, "/v1/projects", R"({"name": "new"})"},
     {"GetProject", Need::any_role, "$P"},
+    {"GetUsage", Need::any_role, "$P/usage"},
     {"UpdateProject", Need::certificate, "$P", R"({"max_disks": 100})"},
     {"IssueToken", Need::admin, "$P/tokens", R"({"name": "t", "role": "viewer"})"},
     {"ListTokens", Need::admin, "$P/tokens"},
@@ -55,11 +57,13 @@ constexpr Step steps[] = {
     {"CreateGroup", Need::member, "$P/groups", R"({"name": "g", "disks": ["a"]})"},
     {"AddGroupDisks", Need::member, "$P/groups/g:add", R"({"disks": ["b", "c"]})"},
     {"RemoveGroupDisks", Need::member, "$P/groups/g:remove", R"({"disks": ["c"]})"},
+    {"SetGroupDisks", Need::member, "$P/groups/g", R"({"disks": ["b", "a"]})"},
     {"ListGroups", Need::any_role, "$P/groups"},
     {"GetGroup", Need::any_role, "$P/groups/g"},
     {"GetGroupTimeline", Need::any_role, "$P/groups/g/timeline"},
     {"SnapshotGroup", Need::member, "$P/groups/g/snapshots", R"({"name": "n"})"},
     {"RestoreGroup", Need::member, "$P/groups/g:restore", R"({"snapshot": "n", "as": "h"})"},
+    {"DeleteGroupSnapshot", Need::member, "$P/groups/g/snapshots/n"},
     {"DeleteGroup", Need::member, "$P/groups/g"},
     {"CreateImage", Need::member, "$P/images", R"({"name": "i", "source": "a@1"})"},
     {"UploadImage", Need::member, "$P/images/u", "contents"},
@@ -123,7 +127,7 @@ class AccessMatrixTest : public testing::TestWithParam<Caller> {
     if (caller.token_project == nullptr) return 401;
     const std::string_view path = step.path;
     if (path == "/v1/images") return 200;
-    if (path == "/v1/projects") return 403;
+    if (path == "/v1/projects" || path == "/v1/cluster") return 403;
     const bool is_foreign = std::string_view(caller.token_project) != caller.target_project;
     if (is_foreign || !path.starts_with("$P")) return 404;
     return caller.allowed_needs.contains(step.need) ? 200 : 403;

@@ -1,4 +1,5 @@
 #include "api/api_cluster.h"
+#include "runtime/combinators.h"
 
 // HTTP, invalid input, pages, labels and uploads.
 
@@ -49,7 +50,8 @@ TEST_F(RequestTest, InvalidInputNamesItsFieldAndChangesNothing) {
       {"POST", "/disks", R"({"name": "a", "size_bytes": "10G"})", "size_bytes"},
       {"POST", "/disks", R"({"name": "a", "size_bytes": 1.5})", "size_bytes"},
       {"POST", "/disks", R"({"name": "a", "size_bytes": 18446744073709551616})", "size_bytes"},
-      {"POST", "/disks", R"({"name": "a", "size_bytes": 1, "source": "b"})", "size_bytes"},
+      {"POST", "/groups", R"({"name": "g", "disks": ["b", "b"]})", "disks"},
+      {"PUT", "/images/i", "", "Content-Length"},
       {"POST", "/disks", R"({"name": "a", "size": 1})", "size"},
       {"POST", "/disks", R"({"name": "a", "source": "b@yesterday"})", "source"},
       {"POST", "/disks", R"({"name": "a", "size_bytes": 1, "labels": {"k": 1}})", "labels.k"},
@@ -195,6 +197,96 @@ TEST_F(RequestTest, UploadStoresItsBodyOrLeavesNothing) {
   EXPECT_EQ(cluster_.expect_success(upload), image);
   EXPECT_THAT(cluster_.call({"PUT", path, "other"}), HasStatus(409));
   EXPECT_EQ(cluster_.count_keys("disks/"), 1);
+}
+
+TEST_F(RequestTest, EmptyRangeOfAReplayNamesItsField) {
+  cluster_.create_disk(acme, "a");
+  cluster_.write_text("acme/a", "text");
+  for (const int last_sequence : {1, 0}) {
+    const nlohmann::json body{{"onto", "a"}, {"from_sequence", 2}, {"to_sequence", last_sequence}};
+    const TestResponse response = cluster_.call({"POST", acme + "/disks/a:replay", body.dump()});
+    EXPECT_THAT(response, HasStatus(400));
+    EXPECT_EQ(response.body.value("field", ""), "from_sequence");
+  }
+}
+
+TEST_F(RequestTest, CloneCanBeLargerThanItsSource) {
+  cluster_.create_disk(acme, "a", 5);
+  cluster_.write_text("acme/a", "hello");
+  const nlohmann::json clone = cluster_.expect_success(
+      {"POST", acme + "/disks", R"({"name": "b", "source": "a", "size_bytes": 1099511627776})"});
+  const nlohmann::json described = cluster_.expect_success({"GET", acme + "/disks/b"});
+  for (const auto& [key, value] : clone.items()) EXPECT_EQ(described[key], value) << key;
+  EXPECT_EQ(clone["size_bytes"], uint64_t{1} << 40);
+  cluster_.write_text("acme/b", "end", (uint64_t{1} << 40) - 3);
+  cluster_.run_for(30s);
+  EXPECT_EQ(cluster_.read_text("acme/b", 8192).value(), "hello" + std::string(8187, '\0'));
+  EXPECT_EQ(cluster_.read_text("acme/b", 3, (uint64_t{1} << 40) - 3).value(), "end");
+  EXPECT_THAT(
+      cluster_.call({"POST", acme + "/disks", R"({"name": "c", "source": "a", "size_bytes": 4})"}),
+      HasStatus(409));
+}
+
+TEST_F(RequestTest, ConcurrentChangesOfSingleLabelsKeepEachOther) {
+  cluster_.create_disk(acme, "a");
+  cluster_.expect_success({"POST", acme + "/images", R"({"name": "i", "source": "a"})"});
+  for (const std::string& path : {acme + "/disks/a", acme + "/images/i"}) {
+    cluster_.expect_success({"PATCH", path, R"({"labels": {"kept": "1", "removed": "2"}})"});
+    std::vector<Task<TestResponse>> requests;
+    for (const char* body : {R"({"add_labels": {"x": "3"}})", R"({"add_labels": {"y": "4"}})",
+                             R"({"remove_labels": ["removed", "absent"]})"}) {
+      requests.push_back(cluster_.send_request({"PATCH", path, body, "", "", requests.size()}));
+    }
+    EXPECT_THAT(cluster_.run(wait_for_all(std::move(requests))), testing::Each(HasStatus(200)));
+    nlohmann::json excess;
+    for (int index = 0; index < 30; ++index) excess["add_labels"][std::to_string(index)] = "";
+    EXPECT_THAT(cluster_.call({"PATCH", path, excess.dump()}), HasStatus(409));
+    EXPECT_EQ(cluster_.expect_success({"GET", path})["labels"].dump(),
+              R"({"kept":"1","x":"3","y":"4"})");
+  }
+}
+
+TEST_F(RequestTest, SnapshotIsComparedWithAnyStateAfterItsHistoryHasExpired) {
+  cluster_.expect_success(
+      {"POST", acme + "/disks", R"({"name": "a", "size_bytes": 1048576, "retention_seconds": 1})"});
+  cluster_.write_text("acme/a", "text");
+  cluster_.expect_success({"POST", acme + "/disks/a/snapshots", R"({"name": "s"})"});
+  for (const uint64_t offset : {8192, 16384, 24576}) cluster_.write_text("acme/a", "text", offset);
+  cluster_.expect_success({"POST", acme + "/disks/a/snapshots", R"({"name": "t"})"});
+  cluster_.write_text("acme/a", "other");
+  cluster_.run_for(60s);
+  ASSERT_EQ(cluster_.expect_success({"GET", acme + "/disks/a"})["oldest_sequence"], 5);
+  const auto list_offsets = [&](const std::string& query) {
+    return read_pages(acme + "/disks/a/diff?page_size=2&" + query, "extents", "offset");
+  };
+  using testing::ElementsAre;
+  EXPECT_THAT(list_offsets("from_snapshot=s&to_snapshot=t"), ElementsAre(8192, 16384, 24576));
+  EXPECT_THAT(list_offsets("from_snapshot=s&to_sequence=5"), ElementsAre(0, 8192, 16384, 24576));
+  EXPECT_THAT(list_offsets("from_sequence=5&to_snapshot=t"), ElementsAre(0));
+  EXPECT_THAT(cluster_.call({"GET", acme + "/disks/a/diff?from_snapshot=x&to_sequence=5"}),
+              HasStatus(404));
+}
+
+TEST_F(RequestTest, GroupIsReplacedAtOnceAndItsSnapshotsArePastOrDeleted) {
+  for (const char* name : {"a", "b", "c"}) cluster_.create_disk(acme, name);
+  cluster_.expect_success({"POST", acme + "/groups", R"({"name": "g", "disks": ["a", "b"]})"});
+  const nlohmann::json group =
+      cluster_.expect_success({"PATCH", acme + "/groups/g", R"({"disks": ["b", "c"]})"});
+  ASSERT_EQ(group["disks"].size(), 2);
+  EXPECT_EQ(group["disks"][1]["name"], "c");
+  cluster_.expect_success({"POST", acme + "/groups", R"({"name": "h", "disks": ["a"]})"});
+  EXPECT_THAT(cluster_.call({"PATCH", acme + "/groups/g", R"({"disks": ["a"]})"}), HasStatus(409));
+
+  cluster_.write_text("acme/b", "old");
+  cluster_.run_for(20s);
+  cluster_.write_text("acme/b", "new");
+  cluster_.expect_success(
+      {"POST", acme + "/groups/g/snapshots", R"({"name": "s", "time": "10s ago"})"});
+  EXPECT_EQ(cluster_.read_text("acme/b@snapshot:s", 3).value(), "old");
+  cluster_.expect_success({"DELETE", acme + "/disks/b/snapshots/s"});
+  cluster_.expect_success({"DELETE", acme + "/groups/g/snapshots/s"});
+  EXPECT_THAT(cluster_.call({"GET", acme + "/disks/c/snapshots/s"}), HasStatus(404));
+  EXPECT_THAT(cluster_.call({"DELETE", acme + "/groups/g/snapshots/s"}), HasStatus(404));
 }
 
 }  // namespace

@@ -10,9 +10,10 @@ import time
 import urllib.parse
 
 import jsonschema
+import nbd
 import pytest
 
-from local_cluster import BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, run_program
+from local_cluster import BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, run_program, wait_until
 from secured_cluster import SecuredCluster
 
 pytestmark = pytest.mark.xdist_group("http_api")
@@ -132,6 +133,15 @@ def test_command_line_and_api_agree_on_a_project(cluster, tmp_path):
     assert call("GET", "/groups/{name}/timeline", name="g") == run_in_project(
         "group", "timeline", "g")
     assert call("GET", "/disks/{name}/log", name="a")["entries"] == cluster.read_log("shop/a")
+    assert (call("GET", "/disks/{name}/diff", name="a", from_sequence=0, to_snapshot="s")["extents"]
+            == run_in_project("disk", "diff", "a", "--from-sequence", 0, "--to-snapshot", "s")
+            == [{"offset": 0, "length": 4096}])
+    usage = call("GET", "/usage")
+    assert usage.keys() - {"next_page_token"} == cluster.run_json("project", "usage", "shop").keys()
+    assert [disk["written_bytes"] for disk in usage["disks"] if disk["name"] == "a"] == [5]
+    assert "(total)" in cluster.run("project", "usage", "shop").stdout
+    run_in_project("group", "delete-snapshot", "g", "s")
+    assert run_in_project("snapshot", "list", "b") == []
     info = run_in_project("disk", "info", "a")
     assert call("GET", "/disks/{name}", name="a").keys() == info.keys() - {"gateway_uri"}
     assert (info["name"], info["project"], info["labels"]) == ("a", "shop", {"vm": "1"})
@@ -150,6 +160,22 @@ def test_command_line_and_api_agree_on_a_project(cluster, tmp_path):
     run_in_project("token", "revoke", "t")
     time.sleep(1)
     assert send_request(cluster, "GET", "/v1/projects/shop", token=token)[0] == 401
+
+
+def test_top_shows_the_throttled_disk_of_any_project(cluster):
+    cluster.run("project", "create", "slow")
+    cluster.run("disk", "create", "slow/a", "--size", "1M", "--max-bandwidth", 1)
+    with cluster.open_nbd(cluster.directory, "slow/a") as disk:
+        disk.aio_pread(nbd.Buffer(4096), 0)  # It waits for over an hour.
+
+        def find_throttled_disks():
+            return [disk for disk in cluster.run_json("disk", "top", "--sort", "throttled")
+                    if disk["throttled_fraction"] > 0]
+
+        [throttled] = wait_until(find_throttled_disks, "a disk was throttled")
+        assert (throttled["project"], throttled["name"]) == ("slow", "a")
+        assert "slow/a" in cluster.run("disk", "top", "--project", "slow").stdout
+        cluster.run("disk", "set", "slow/a", "--max-bandwidth", 0)
 
 
 def test_commands_of_the_api_page_rewind_a_vm(cluster, tmp_path):

@@ -14,6 +14,8 @@ def test_nodes_export_valid_metrics_health_and_logs(cluster):
     with NbdClient(cluster.nodes[1].address, "a") as client:
         for _ in range(7):
             client.write(0, b"x" * 4096)
+        client.read(0, 4096)
+    assert "\nvarve_read_latency_seconds_count 1" in cluster.nodes[1].fetch_page("/metrics")[1]
     assert "\nvarve_writes_total 7" in cluster.nodes[1].fetch_page("/metrics")[1]
     wait_until(lambda: any('varve_cluster_health{health="ok"} 1' in node.fetch_page("/metrics")[1]
                            for node in cluster.nodes.values()), "the controller exported health")

@@ -80,7 +80,8 @@ def forward_request(request, url, extra_headers=()):
 
 
 def test_models_have_the_fields_of_the_description():
-    names = [name for name, value in vars(models).items() if typing.is_typeddict(value)]
+    names = [name for name, value in vars(models).items()
+             if typing.is_typeddict(value) and not name.startswith("_")]
     assert len(names) > 20
     for name in names:
         assert (getattr(models, name).__annotations__.keys()
@@ -104,7 +105,8 @@ def test_methods_send_every_endpoint_and_field_of_the_description():
             for name in vars(type(target)):
                 if not name.startswith("_"):
                     method = getattr(target, name)
-                    arguments = {parameter: {"file": io.BytesIO(), "labels": {}}.get(parameter, "x")
+                    values = {"file": io.BytesIO(), "labels": {}, "add_labels": {}}
+                    arguments = {parameter: values.get(parameter, "x")
                                  for parameter in method.__annotations__ if parameter != "return"}
                     result = method(**arguments)
                     if name.startswith("list_"):

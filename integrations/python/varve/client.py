@@ -5,7 +5,7 @@ import ssl
 from collections.abc import Iterator, Sequence
 from typing import cast
 
-from varve.models import Disk, Project
+from varve.models import Cluster, Disk, Project
 from varve.project_client import ProjectClient
 from varve.transport import Transport, format_path
 
@@ -41,27 +41,32 @@ class Client:
         """Sends no request."""
         return ProjectClient(self._transport, name)
 
+    def get_cluster(self) -> Cluster:
+        return cast(Cluster, self._transport.send_request("GET", "/v1/cluster"))
+
     def list_projects(self) -> Iterator[Project]:
         return self._transport.iterate_pages("/v1/projects", "projects")
 
     def create_project(self, name: str, *, max_disks: int | None = None,
                        max_size_bytes: int | None = None,
                        max_retention_seconds: float | None = None, max_iops: int | None = None,
-                       max_bytes_per_second: int | None = None) -> Project:
+                       max_bytes_per_second: int | None = None,
+                       max_history_bytes: int | None = None) -> Project:
         return cast(Project, self._transport.send_request("POST", "/v1/projects", dict(
             name=name, max_disks=max_disks, max_size_bytes=max_size_bytes,
             max_retention_seconds=max_retention_seconds, max_iops=max_iops,
-            max_bytes_per_second=max_bytes_per_second)))
+            max_bytes_per_second=max_bytes_per_second, max_history_bytes=max_history_bytes)))
 
     def update_project(self, name: str, *, max_disks: int | None = None,
                        max_size_bytes: int | None = None,
                        max_retention_seconds: float | None = None, max_iops: int | None = None,
-                       max_bytes_per_second: int | None = None) -> Project:
+                       max_bytes_per_second: int | None = None,
+                       max_history_bytes: int | None = None) -> Project:
         return cast(Project, self._transport.send_request(
             "PATCH", format_path("/v1/projects/{}", name), dict(
                 max_disks=max_disks, max_size_bytes=max_size_bytes,
                 max_retention_seconds=max_retention_seconds, max_iops=max_iops,
-                max_bytes_per_second=max_bytes_per_second)))
+                max_bytes_per_second=max_bytes_per_second, max_history_bytes=max_history_bytes)))
 
     def delete_project(self, name: str) -> None:
         self._transport.send_request("DELETE", format_path("/v1/projects/{}", name))

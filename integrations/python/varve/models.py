@@ -3,6 +3,45 @@
 from typing import TypedDict
 
 
+class Cluster(TypedDict, total=False):
+    id: str
+    health: str
+    capacity_bytes: int
+    stored_bytes: int
+    available_bytes: int
+    logical_bytes: int
+    disk_count: int
+    default_retention_seconds: float
+
+
+class _UsageFigures(TypedDict, total=False):
+    read_requests: int
+    read_bytes: int
+    write_requests: int
+    written_bytes: int
+    provisioned_byte_hours: float
+    history_byte_hours: float
+    provisioned_bytes: int
+    history_bytes: int
+    snapshot_bytes: int
+
+
+class DiskUsage(_UsageFigures, total=False):
+    name: str
+    id: str
+    kind: str
+    deleted: bool
+
+
+class Usage(_UsageFigures, total=False):
+    project: str
+    time: str
+    history_quota_state: str
+    history_share_bytes: int | None
+    disks: list[DiskUsage]
+    next_page_token: str | None
+
+
 class Project(TypedDict, total=False):
     name: str
     created_at: str | None
@@ -11,6 +50,7 @@ class Project(TypedDict, total=False):
     max_retention_seconds: float
     max_iops: int
     max_bytes_per_second: int
+    max_history_bytes: int
     disk_count: int
     provisioned_bytes: int
 
@@ -79,11 +119,19 @@ class Disk(TypedDict, total=False):
     read_bytes_per_second: int | None
     write_bytes_per_second: int | None
     attachments: list[AttachedClient] | None
+    read_p50_seconds: float | None
+    read_p99_seconds: float | None
+    write_p50_seconds: float | None
+    write_p99_seconds: float | None
+    queue_depth: float | None
+    throttled_fraction: float | None
+    history_quota_state: str | None
     named_attachments: list[NamedAttachment]
     origins: list[Origin]
     last_refusal: Refusal | None
     live_bytes: int
     live_bytes_is_estimate: bool
+    backup: bool
 
 
 class ExportName(TypedDict, total=False):

@@ -6,10 +6,11 @@ from typing import Any, BinaryIO, cast
 from varve.errors import UnavailableError
 from varve.models import (Attachment, ChangedDisk, Disk, Extent, Group, GroupSnapshot,
                           GroupTimeline, LogEntry, Project, Restore, RestoredDisk, RestoredDisks,
-                          Snapshot, Timeline, Token, UnblockedDisk)
+                          Snapshot, Timeline, Token, UnblockedDisk, Usage)
 from varve.transport import Transport, format_path
 
 _TOKEN_ATTEMPT_COUNT = 3
+_MAX_PAGE_SIZE = 1000
 
 
 class ProjectClient:
@@ -31,6 +32,16 @@ class ProjectClient:
 
     def get_project(self) -> Project:
         return cast(Project, self._send_request("GET", ""))
+
+    def get_usage(self) -> Usage:
+        """Joins the disks of all pages."""
+        usage: Usage = self._send_request("GET", "/usage", page_size=_MAX_PAGE_SIZE)
+        while usage["next_page_token"] is not None:
+            page = self._send_request("GET", "/usage", page_size=_MAX_PAGE_SIZE,
+                                      page_token=usage["next_page_token"])
+            usage["disks"] += page["disks"]
+            usage["next_page_token"] = page["next_page_token"]
+        return usage
 
     def list_tokens(self) -> Iterator[Token]:
         return self._iterate_pages("tokens", "/tokens")
@@ -70,11 +81,14 @@ class ProjectClient:
     def update_disk(self, name: str, *, size_bytes: int | None = None,
                     retention_seconds: float | None = None, max_iops: int | None = None,
                     max_bytes_per_second: int | None = None,
-                    labels: Mapping[str, str] | None = None) -> Disk:
+                    labels: Mapping[str, str] | None = None,
+                    add_labels: Mapping[str, str] | None = None,
+                    remove_labels: Sequence[str] | None = None) -> Disk:
         return cast(Disk, self._send_request(
             "PATCH", "/disks/{}", name, size_bytes=size_bytes, retention_seconds=retention_seconds,
             max_iops=max_iops, max_bytes_per_second=max_bytes_per_second,
-            labels=labels and dict(labels)))
+            labels=labels and dict(labels), add_labels=add_labels and dict(add_labels),
+            remove_labels=remove_labels))
 
     def delete_disk(self, name: str, *, force: bool | None = None) -> ChangedDisk:
         return cast(ChangedDisk, self._send_request("DELETE", "/disks/{}", name, force=force))
@@ -137,11 +151,13 @@ class ProjectClient:
 
     def list_changed_extents(self, disk: str, *, from_sequence: int | None = None,
                              from_time: str | None = None, to_sequence: int | None = None,
-                             to_time: str | None = None,
+                             to_time: str | None = None, from_snapshot: str | None = None,
+                             to_snapshot: str | None = None,
                              page_size: int | None = None) -> Iterator[Extent]:
         return self._iterate_pages(
             "extents", "/disks/{}/diff", disk, from_sequence=from_sequence, from_time=from_time,
-            to_sequence=to_sequence, to_time=to_time, page_size=page_size)
+            to_sequence=to_sequence, to_time=to_time, from_snapshot=from_snapshot,
+            to_snapshot=to_snapshot, page_size=page_size)
 
     def list_snapshots(self, disk: str, *, deleted: bool | None = None) -> Iterator[Snapshot]:
         return self._iterate_pages("snapshots", "/disks/{}/snapshots", disk, deleted=deleted)
@@ -176,9 +192,12 @@ class ProjectClient:
         return cast(Disk, self._send_request("GET", "/images/{}", name))
 
     def update_image(self, name: str, *, published: bool | None = None,
-                     labels: Mapping[str, str] | None = None) -> Disk:
-        return cast(Disk, self._send_request("PATCH", "/images/{}", name, published=published,
-                                             labels=labels and dict(labels)))
+                     labels: Mapping[str, str] | None = None,
+                     add_labels: Mapping[str, str] | None = None,
+                     remove_labels: Sequence[str] | None = None) -> Disk:
+        return cast(Disk, self._send_request(
+            "PATCH", "/images/{}", name, published=published, labels=labels and dict(labels),
+            add_labels=add_labels and dict(add_labels), remove_labels=remove_labels))
 
     def delete_image(self, name: str) -> None:
         self._send_request("DELETE", "/images/{}", name)
@@ -207,9 +226,16 @@ class ProjectClient:
     def remove_group_disks(self, name: str, disks: Sequence[str]) -> Group:
         return cast(Group, self._send_request("POST", "/groups/{}:remove", name, disks=list(disks)))
 
-    def create_group_snapshot(self, group: str, name: str) -> GroupSnapshot:
+    def set_group_disks(self, name: str, disks: Sequence[str]) -> Group:
+        return cast(Group, self._send_request("PATCH", "/groups/{}", name, disks=list(disks)))
+
+    def create_group_snapshot(self, group: str, name: str, *,
+                              time: str | None = None) -> GroupSnapshot:
         return cast(GroupSnapshot,
-                    self._send_request("POST", "/groups/{}/snapshots", group, name=name))
+                    self._send_request("POST", "/groups/{}/snapshots", group, name=name, time=time))
+
+    def delete_group_snapshot(self, group: str, name: str) -> None:
+        self._send_request("DELETE", "/groups/{}/snapshots/{}", group, name)
 
     def restore_group(self, name: str, *, time: str | None = None, snapshot: str | None = None,
                       new_name: str | None = None, in_place: bool | None = None,

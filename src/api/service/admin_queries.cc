@@ -1,5 +1,6 @@
 #include "api/service/admin_queries.h"
 
+#include "disk/catalog/disk_point.h"
 #include "disk/catalog/operation_records.h"
 
 namespace varve::api {
@@ -30,6 +31,29 @@ Task<Result<DiskReport>> inspect_disk(QueryFunction run_query, std::string name)
   VARVE_CO_ASSIGN_OR_RETURN(report.attachments,
                             co_await query_attachments(run_query, report.details.qualified_name()));
   co_return report;
+}
+
+Task<Result<std::vector<admin::Change>>> plan_group_snapshot_deletion(QueryFunction run_query,
+                                                                      std::string group_name,
+                                                                      std::string snapshot_name) {
+  admin::Query query;
+  query.set_list_groups(group_name);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await run_query(query));
+  std::vector<admin::Change> changes;
+  for (const admin::GroupMember& member : listing.groups(0).members()) {
+    if (member.state() == admin::GroupMember::PURGED) continue;
+    query.set_list_snapshots(disk::format_qualified_name(member.name(), member.disk_id()));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await run_query(query));
+    for (const disk::SnapshotRecord& snapshot : response.snapshots()) {
+      if (snapshot.is_deleted() || snapshot.name() != snapshot_name) continue;
+      admin::DeleteSnapshot& deletion = *changes.emplace_back().mutable_delete_snapshot();
+      deletion.set_disk_name(query.list_snapshots());
+      deletion.set_name(disk::format_qualified_name(snapshot.name(), snapshot.id()));
+    }
+  }
+  if (!changes.empty()) co_return changes;
+  co_return make_error(StatusCode::kNotFound, "no disk of group '{}' has a snapshot named '{}'",
+                       group_name, snapshot_name);
 }
 
 Status get_abort_cause(const disk::OperationRecord& record) {

@@ -23,6 +23,11 @@ struct DiskReport {
 
 Task<Result<DiskReport>> inspect_disk(QueryFunction run_query, std::string name);
 
+// Returns a deletion for each member that has a snapshot of that name, or kNotFound if none has.
+Task<Result<std::vector<admin::Change>>> plan_group_snapshot_deletion(QueryFunction run_query,
+                                                                      std::string group_name,
+                                                                      std::string snapshot_name);
+
 // Returns the cause of an abort with its own code.
 Status get_abort_cause(const disk::OperationRecord& record);
 // new_name is empty for a restore in place.

@@ -4,6 +4,7 @@
 #include "api/service/presentation.h"
 #include "api/service/request_fields.h"
 #include "base/project_name.h"
+#include "control/nbd_addresses.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/disk_point.h"
 
@@ -82,8 +83,8 @@ Task<Status> get_disk(const Call& call, const v1::DiskRequest& request, v1::Disk
 }
 
 Task<Result<Plan>> plan_disk_creation(const Call& call, const v1::CreateDiskRequest& request) {
-  if (request.has_size_bytes() == request.has_source())
-    co_return make_field_error("size_bytes", "expected either size_bytes or source");
+  if (!request.has_size_bytes() && !request.has_source())
+    co_return make_field_error("size_bytes", "expected size_bytes, source or both");
   admin::NewDisk disk;
   disk.set_name(call.scope_name(request.name()));
   disk.set_size_bytes(request.size_bytes());
@@ -91,6 +92,7 @@ Task<Result<Plan>> plan_disk_creation(const Call& call, const v1::CreateDiskRequ
     VARVE_CO_ASSIGN_OR_RETURN(admin::Version source,
                               co_await resolve_source(call, request.source()));
     *disk.mutable_version() = std::move(source);
+    disk.set_clone_size_bytes(request.size_bytes());
   }
   if (request.has_retention_seconds())
     disk.set_retention_ns(convert_seconds(request.retention_seconds()));
@@ -125,6 +127,20 @@ Task<Result<std::string>> qualify_live_name(const Call& call, std::string name) 
   co_return disk::format_qualified_name(disk.value.name(), disk.value.id());
 }
 
+template <typename Request, typename Change>
+Status add_label_change(const Request& request, Change& change) {
+  if (request.has_new_labels()) {
+    VARVE_ASSIGN_OR_RETURN(*change.mutable_label_change()->mutable_label_list(),
+                           convert_labels(request.new_labels().labels()));
+  }
+  if (!request.has_label_changes()) return {};
+  disk::LabelChange& labels = *change.mutable_label_change();
+  *labels.mutable_removed_keys() = request.label_changes().remove_labels();
+  VARVE_ASSIGN_OR_RETURN(*labels.mutable_added_label_list(),
+                         convert_labels(request.label_changes().add_labels(), "add_labels"));
+  return {};
+}
+
 Task<Result<Plan>> plan_disk_update(const Call& call, const v1::UpdateDiskRequest& request) {
   admin::ChangeSettings settings;
   if (request.has_retention_seconds())
@@ -132,10 +148,7 @@ Task<Result<Plan>> plan_disk_update(const Call& call, const v1::UpdateDiskReques
   if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
   if (request.has_max_bytes_per_second())
     settings.set_max_bytes_per_second(request.max_bytes_per_second());
-  if (request.has_new_labels()) {
-    VARVE_CO_ASSIGN_OR_RETURN(*settings.mutable_label_change()->mutable_label_list(),
-                              convert_labels(request.new_labels().labels()));
-  }
+  VARVE_CO_RETURN_IF_ERROR(add_label_change(request, settings));
   const bool changes_settings = settings.ByteSizeLong() > 0;
   VARVE_CO_ASSIGN_OR_RETURN(*settings.mutable_name(),
                             co_await qualify_live_name(call, request.name()));
@@ -157,10 +170,7 @@ Task<Result<Plan>> plan_image_update(const Call& call, const v1::UpdateImageRequ
   admin::Change change;
   admin::ChangeImage& image = *change.mutable_change_image();
   if (request.has_published()) image.set_is_published(request.published());
-  if (request.has_new_labels()) {
-    VARVE_CO_ASSIGN_OR_RETURN(*image.mutable_label_change()->mutable_label_list(),
-                              convert_labels(request.new_labels().labels()));
-  }
+  VARVE_CO_RETURN_IF_ERROR(add_label_change(request, image));
   VARVE_CO_ASSIGN_OR_RETURN(*image.mutable_name(),
                             co_await qualify_live_name(call, request.name()));
   co_return Plan(std::move(change));
@@ -209,10 +219,14 @@ Task<Result<Plan>> plan_named_change(const Call& call, const v1::DiskRequest& re
 
 Task<v1::Disk> present_created_disk(const ProjectScope& scope, const Outcome& outcome) {
   const admin::Disk& disk = outcome.response.created_disk();
-  const auto details = co_await describe_disk(scope.backend.run_query,
-                                              disk::format_qualified_name(disk.name(), disk.id()));
-  co_return details.ok() ? present_details(*details, scope.backend.tls != nullptr)
-                         : present_disk(disk);
+  admin::DiskDetails details;
+  *details.mutable_disk() = disk;
+  details.set_oldest_time_ns(disk.created_at_ns());
+  details.set_last_time_ns(disk.created_at_ns());
+  for (std::string& address :
+       co_await control::rank_nbd_addresses(scope.backend.context, disk.id(), {}))
+    details.add_nbd_addresses(std::move(address));
+  co_return present_details(details, scope.backend.tls != nullptr);
 }
 
 void add_disk_handlers(HandlerTable& table) {

@@ -1,5 +1,7 @@
 // The methods on groups.
 
+#include <set>
+
 #include "api/service/presentation.h"
 #include "api/service/request_fields.h"
 #include "base/project_name.h"
@@ -35,7 +37,12 @@ Task<Result<Plan>> plan_change(const Call& call, const v1::ChangeGroupRequest& r
   admin::ChangeGroup& group = *change.mutable_change_group();
   group.set_action(action);
   group.set_name(call.scope_name(request.name()));
-  for (const std::string& name : request.disks()) group.add_disk_names(call.scope_name(name));
+  std::set<std::string> names;
+  for (const std::string& name : request.disks()) {
+    if (!names.insert(name.substr(0, name.find(':'))).second)
+      co_return make_field_error("disks", fmt::format("'{}' is given twice", name));
+    group.add_disk_names(call.scope_name(name));
+  }
   co_return Plan(std::move(change));
 }
 
@@ -57,6 +64,10 @@ Task<Result<Plan>> plan_snapshot(const Call& call, const v1::SnapshotGroupReques
   admin::Change change;
   change.mutable_create_snapshot()->set_name(request.name());
   change.mutable_create_snapshot()->set_group_name(call.scope_name(request.group()));
+  if (request.has_time()) {
+    VARVE_CO_ASSIGN_OR_RETURN(const int64_t time_ns, convert_time(call, "time", request.time()));
+    change.mutable_create_snapshot()->set_group_time_ns(time_ns);
+  }
   co_return Plan(std::move(change));
 }
 
@@ -64,6 +75,17 @@ Task<> render_snapshot(const ProjectScope& /*scope*/, const v1::SnapshotGroupReq
                        const Outcome& outcome, v1::GroupSnapshot& response) {
   response = present_group_snapshot(request.group(), outcome.response);
   co_return;
+}
+
+Task<Result<Plan>> plan_snapshot_deletion(const Call& call,
+                                          const v1::GroupSnapshotRequest& request) {
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<admin::Change> steps,
+      co_await plan_group_snapshot_deletion(call.backend.run_query,
+                                            call.scope_name(request.group()), request.name()));
+  Plan plan;
+  plan.steps = steps;
+  co_return plan;
 }
 
 Task<Result<Plan>> plan_restore(const Call& call, const v1::RestoreGroupRequest& request) {
@@ -92,7 +114,7 @@ Task<Status> get_timeline(const Call& call, const v1::GroupTimelineRequest& requ
   if (request.has_from_time()) times.set_from_time(request.from_time());
   if (request.has_to_time()) times.set_to_time(request.to_time());
   VARVE_CO_ASSIGN_OR_RETURN(const admin::Range range,
-                            convert_range(call, request.name(), times, false));
+                            convert_range(call, request.name(), split_range(times), false));
   VARVE_CO_ASSIGN_OR_RETURN(const TimelineReport report,
                             co_await report_group_timeline(
                                 call.backend.run_query, range,
@@ -109,8 +131,11 @@ void add_group_handlers(HandlerTable& table) {
   table.add_change("CreateGroup", plan_change<admin::ChangeGroup::CREATE>, render_change);
   table.add_change("AddGroupDisks", plan_change<admin::ChangeGroup::ADD>, render_change);
   table.add_change("RemoveGroupDisks", plan_change<admin::ChangeGroup::REMOVE>, render_change);
+  table.add_change("SetGroupDisks", plan_change<admin::ChangeGroup::SET>, render_change);
   table.add_change("DeleteGroup", plan_deletion, render_name<v1::NameRequest>);
   table.add_change("SnapshotGroup", plan_snapshot, render_snapshot);
+  table.add_change("DeleteGroupSnapshot", plan_snapshot_deletion,
+                   render_name<v1::GroupSnapshotRequest>);
   table.add_change("RestoreGroup", plan_restore, render_restore);
   table.add_query("GetGroupTimeline", get_timeline);
 }

@@ -60,11 +60,25 @@ Task<> render_restores(const ProjectScope& scope, const v1::RestoreDisksRequest&
   return present_restores(scope, outcome, response);
 }
 
+// The error of a step is stored without a field, so the range is checked before there is a step.
+Task<Status> check_has_entries(const Call& call, admin::Range range) {
+  const char* field = range.first().has_time_ns() ? "from_time" : "from_sequence";
+  admin::Query query;
+  *query.mutable_read_log()->mutable_range() = std::move(range);
+  query.mutable_read_log()->set_max_count(1);
+  const auto page = co_await call.run_query(std::move(query));
+  if (page.ok() ? page->entries().empty() : absl::IsInvalidArgument(page.status()))
+    co_return make_field_error(field, "the range holds no entry");
+  co_return Status();  // The replay reports any other error itself.
+}
+
 Task<Result<Plan>> plan_replay(const Call& call, const v1::ReplayRequest& request) {
   admin::Change change;
   admin::Replay& replay = *change.mutable_replay();
-  VARVE_CO_ASSIGN_OR_RETURN(*replay.mutable_source(),
-                            convert_range(call, request.name(), request.range(), true));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      *replay.mutable_source(),
+      convert_range(call, request.name(), split_range(request.range()), true));
+  VARVE_CO_RETURN_IF_ERROR(co_await check_has_entries(call, replay.source()));
   replay.set_target_name(call.scope_name(request.onto()));
   replay.set_is_forced(request.force());
   co_return Plan(std::move(change));
@@ -79,8 +93,9 @@ Task<> render_replay(const ProjectScope& scope, const v1::ReplayRequest& request
 
 Task<Status> get_timeline(const Call& call, const v1::TimelineRequest& request,
                           v1::Timeline& response) {
-  VARVE_CO_ASSIGN_OR_RETURN(const admin::Range range,
-                            convert_range(call, request.name(), request.range(), false));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const admin::Range range,
+      convert_range(call, request.name(), split_range(request.range()), false));
   VARVE_CO_ASSIGN_OR_RETURN(const TimelineReport report,
                             co_await report_disk_timeline(
                                 call.backend.run_query, range,
@@ -89,16 +104,26 @@ Task<Status> get_timeline(const Call& call, const v1::TimelineRequest& request,
   co_return Status();
 }
 
+Result<admin::Range> convert_request_range(const Call& call, const v1::HistoryRequest& request) {
+  return convert_range(call, request.name(), split_range(request.range()),
+                       /*are_ends_required=*/false);
+}
+
+Result<admin::Range> convert_request_range(const Call& call, const v1::DiffRequest& request) {
+  auto [first, last] = split_range(request.range());
+  if (request.has_from_snapshot()) first.set_snapshot(request.from_snapshot());
+  if (request.has_to_snapshot()) last.set_snapshot(request.to_snapshot());
+  return convert_range(call, request.name(), {first, last}, /*are_ends_required=*/true);
+}
+
 // A later page keeps the disk and the sequences that the first one has resolved.
-Result<admin::ReadHistory> convert_history_request(const Call& call,
-                                                   const v1::HistoryRequest& request,
-                                                   bool are_ends_required) {
+template <typename Request>
+Result<admin::ReadHistory> convert_history_request(const Call& call, const Request& request) {
   admin::ReadHistory result;
   result.set_max_count(get_page_size(request.page()));
   admin::Range& range = *result.mutable_range();
   if (request.page().page_token().empty()) {
-    VARVE_ASSIGN_OR_RETURN(range,
-                           convert_range(call, request.name(), request.range(), are_ends_required));
+    VARVE_ASSIGN_OR_RETURN(range, convert_request_range(call, request));
     return result;
   }
   VARVE_ASSIGN_OR_RETURN(const PageToken token, parse_page_token(request.page()));
@@ -106,6 +131,8 @@ Result<admin::ReadHistory> convert_history_request(const Call& call,
   range.set_name(disk::format_qualified_name(call.scope_name(name), token.id()));
   range.mutable_first()->set_sequence(token.first_sequence());
   range.mutable_last()->set_sequence(token.last_sequence());
+  if (!token.first_snapshot().empty()) range.mutable_first()->set_snapshot(token.first_snapshot());
+  if (!token.last_snapshot().empty()) range.mutable_last()->set_snapshot(token.last_snapshot());
   result.set_first_offset(token.offset());
   return result;
 }
@@ -120,14 +147,15 @@ Status set_next_page(const admin::QueryResponse& page, Response& response) {
   token.set_first_sequence(cursor.first_sequence());
   token.set_last_sequence(cursor.last_sequence());
   token.set_offset(cursor.offset());
+  token.set_first_snapshot(cursor.first_snapshot());
+  token.set_last_snapshot(cursor.last_snapshot());
   response.set_next_page_token(format_page_token(token));
   return {};
 }
 
 Task<Status> read_log(const Call& call, const v1::HistoryRequest& request, v1::LogPage& response) {
   admin::Query query;
-  VARVE_CO_ASSIGN_OR_RETURN(*query.mutable_read_log(),
-                            convert_history_request(call, request, false));
+  VARVE_CO_ASSIGN_OR_RETURN(*query.mutable_read_log(), convert_history_request(call, request));
   VARVE_CO_ASSIGN_OR_RETURN(const auto page, co_await call.run_query(std::move(query)));
   for (const admin::LogEntry& entry : page.entries()) {
     v1::LogEntry& result = *response.add_entries();
@@ -140,11 +168,9 @@ Task<Status> read_log(const Call& call, const v1::HistoryRequest& request, v1::L
   co_return set_next_page(page, response);
 }
 
-Task<Status> read_diff(const Call& call, const v1::HistoryRequest& request,
-                       v1::DiffPage& response) {
+Task<Status> read_diff(const Call& call, const v1::DiffRequest& request, v1::DiffPage& response) {
   admin::Query query;
-  VARVE_CO_ASSIGN_OR_RETURN(*query.mutable_read_diff(),
-                            convert_history_request(call, request, true));
+  VARVE_CO_ASSIGN_OR_RETURN(*query.mutable_read_diff(), convert_history_request(call, request));
   VARVE_CO_ASSIGN_OR_RETURN(const auto page, co_await call.run_query(std::move(query)));
   for (const admin::Extent& extent : page.extents()) {
     v1::Extent& result = *response.add_extents();

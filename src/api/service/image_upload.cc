@@ -18,6 +18,7 @@ namespace {
 using namespace std::string_view_literals;
 
 constexpr size_t chunk_size = mebibyte;
+constexpr uint64_t max_image_size = uint64_t{1} << 50;
 constexpr size_t max_concurrent_write_count = 4;
 constexpr Duration connect_timeout = 30s;
 constexpr Duration write_timeout = 5min;
@@ -108,6 +109,10 @@ Task<Result<Plan>> plan_upload(const Call& call, const v1::UploadImageRequest& r
   if (!call.http_request.content_length) {
     co_return attach_http_status(
         make_field_error("Content-Length", "it is required, as the size of the image"), 411);
+  }
+  if (const uint64_t size = *call.http_request.content_length; size == 0 || size > max_image_size) {
+    co_return make_field_error("Content-Length",
+                               fmt::format("expected 1 to {} bytes, not {}", max_image_size, size));
   }
   admin::NewDisk image;
   image.set_name(call.scope_name(request.name()));

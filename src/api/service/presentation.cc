@@ -16,6 +16,20 @@ std::string format_time_ns(int64_t time_ns) { return format_time(WallTime(Durati
 std::string format_id(uint64_t id) { return fmt::format("{:016x}", id); }
 std::string copy_local_name(std::string_view name) { return std::string(get_local_name(name)); }
 
+v1::UsageFigures present_figures(const disk::DiskUsageRow& row) {
+  v1::UsageFigures result;
+  result.set_read_requests(row.totals().read_count());
+  result.set_read_bytes(row.totals().read_bytes());
+  result.set_write_requests(row.totals().write_count());
+  result.set_written_bytes(row.totals().written_bytes());
+  result.set_provisioned_byte_hours(row.totals().provisioned_byte_hours());
+  result.set_history_byte_hours(row.totals().history_byte_hours());
+  result.set_provisioned_bytes(row.provisioned_bytes());
+  result.set_history_bytes(row.history_bytes());
+  result.set_snapshot_bytes(row.snapshot_bytes());
+  return result;
+}
+
 v1::DiskActivity present_activity(const admin::Disk& disk) {
   v1::DiskActivity result;
   if (!disk.has_activity()) return result;
@@ -26,6 +40,17 @@ v1::DiskActivity present_activity(const admin::Disk& disk) {
   result.set_write_iops(activity.write_iops());
   result.set_read_bytes_per_second(activity.read_bytes_per_second());
   result.set_write_bytes_per_second(activity.write_bytes_per_second());
+  if (activity.read_latency().p99_ns() != 0) {
+    result.set_read_p50_seconds(activity.read_latency().p50_ns() / 1e9);
+    result.set_read_p99_seconds(activity.read_latency().p99_ns() / 1e9);
+  }
+  if (activity.write_latency().p99_ns() != 0) {
+    result.set_write_p50_seconds(activity.write_latency().p50_ns() / 1e9);
+    result.set_write_p99_seconds(activity.write_latency().p99_ns() / 1e9);
+  }
+  result.set_queue_depth(activity.queue_depth());
+  result.set_throttled_fraction(activity.throttled_fraction());
+  result.set_history_quota_state(get_quota_state_name(activity.history_quota_state()));
   for (const disk::AttachedClient& client : activity.clients()) {
     v1::AttachedClient& entry = *result.add_attachments();
     if (!client.name().empty()) entry.set_client(client.name());
@@ -122,6 +147,7 @@ v1::Disk present_report(const DiskReport& report, bool uses_tls) {
   result.set_live_bytes(report.details.live_bytes());
   result.set_live_bytes_is_estimate(report.details.is_live_bytes_estimate());
   result.set_history_bytes(report.details.history_bytes());
+  result.set_backup(!report.details.disk().is_excluded_from_backup());
   return result;
 }
 
@@ -130,6 +156,11 @@ const char* get_attachment_state(bool is_revoked) { return is_revoked ? "revoked
 const char* get_client_state(const disk::AttachedClient& client) {
   if (client.is_fenced()) return "fenced";
   return client.has_written() ? "writer" : "reader";
+}
+
+const char* get_quota_state_name(disk::DiskActivity::QuotaState state) {
+  if (state == disk::DiskActivity::UNRESTRICTED) return "ok";
+  return state == disk::DiskActivity::THROTTLED ? "throttled" : "refused";
 }
 
 v1::RevocationEffects present_revocation_effects(const disk::AttachmentReport& report) {
@@ -263,9 +294,33 @@ v1::Project present_project(const admin::Project& project) {
   quota.set_max_retention_seconds(record.quota().max_retention_ns() / 1e9);
   quota.set_max_iops(record.quota().max_iops());
   quota.set_max_bytes_per_second(record.quota().max_bytes_per_second());
+  quota.set_max_history_bytes(record.quota().max_history_bytes());
   if (project.has_disk_count()) {
     result.set_disk_count(project.disk_count());
     result.set_provisioned_bytes(project.provisioned_bytes());
+  }
+  return result;
+}
+
+v1::Usage present_usage(const std::string& project_name, const admin::ProjectUsage& usage) {
+  v1::Usage result;
+  result.set_project(project_name);
+  result.set_time(format_time_ns(usage.time_ns()));
+  *result.mutable_figures() = present_figures(usage.sum());
+  auto state = disk::DiskActivity::UNRESTRICTED;
+  if (usage.has_verdict()) {
+    state = usage.verdict().refuses_writes() ? disk::DiskActivity::REFUSED
+                                             : disk::DiskActivity::THROTTLED;
+    result.set_history_share_bytes(usage.verdict().share_bytes());
+  }
+  result.set_history_quota_state(get_quota_state_name(state));
+  for (const disk::DiskUsageRow& row : usage.rows()) {
+    v1::DiskUsage& entry = *result.add_disks();
+    entry.set_name(row.name());
+    entry.set_id(format_id(row.disk_id()));
+    entry.set_kind(row.is_image() ? "image" : "disk");
+    entry.set_deleted(row.is_deleted());
+    *entry.mutable_figures() = present_figures(row);
   }
   return result;
 }

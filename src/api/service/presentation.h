@@ -15,6 +15,7 @@ v1::Disk present_report(const DiskReport& report, bool uses_tls);
 
 const char* get_attachment_state(bool is_revoked);
 const char* get_client_state(const disk::AttachedClient& client);
+const char* get_quota_state_name(disk::DiskActivity::QuotaState state);
 v1::RevocationEffects present_revocation_effects(const disk::AttachmentReport& report);
 // The name is PROJECT/NAME unless the disk belongs to project_name.
 v1::ChangedDisk present_restored_disk(const disk::MemberResult& member,
@@ -31,6 +32,7 @@ v1::GroupSnapshot present_group_snapshot(std::string_view group_name,
 v1::Group present_group(const admin::Group& group);
 
 v1::Project present_project(const admin::Project& project);
+v1::Usage present_usage(const std::string& project_name, const admin::ProjectUsage& usage);
 v1::Token present_token(const disk::TokenRecord& token);
 
 }  // namespace varve::api

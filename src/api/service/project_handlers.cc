@@ -1,10 +1,27 @@
-// The methods on projects and tokens.
+// The methods on the cluster, projects and tokens.
 
 #include "api/service/presentation.h"
 #include "api/service/request_fields.h"
 
 namespace varve::api {
 namespace {
+
+Task<Status> get_cluster(const Call& call, const v1::ClusterRequest& /*request*/,
+                         v1::Cluster& response) {
+  admin::Query query;
+  query.mutable_get_status();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto result, co_await call.run_query(query));
+  const admin::ClusterStatus& status = result.status();
+  response.set_id(call.backend.cluster_id);
+  response.set_health(status.health());
+  response.set_capacity_bytes(status.capacity_bytes());
+  response.set_stored_bytes(status.stored_bytes());
+  response.set_available_bytes(status.available_bytes());
+  response.set_logical_bytes(status.logical_bytes());
+  response.set_disk_count(status.disk_count());
+  response.set_default_retention_seconds(result.default_retention_ns() / 1e9);
+  co_return Status();
+}
 
 Task<Status> list_projects(const Call& call, const v1::ListProjectsRequest& request,
                            v1::ProjectList& response) {
@@ -33,6 +50,21 @@ Task<Status> get_project(const Call& call, const v1::ProjectRequest& request,
   return read_project(call, request.project(), response);
 }
 
+Task<Status> get_usage(const Call& call, const v1::ListRequest& request, v1::Usage& response) {
+  VARVE_CO_ASSIGN_OR_RETURN(PageToken token, parse_page_token(request.page()));
+  admin::Query query;
+  query.mutable_read_usage()->set_project_name(call.project_name);
+  query.mutable_read_usage()->set_after_id(token.id());
+  query.mutable_read_usage()->set_page_size(get_page_size(request.page()));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto result, co_await call.run_query(query));
+  response = present_usage(call.project_name, result.usage());
+  if (result.usage().has_more_rows()) {
+    token.set_id(result.usage().rows().rbegin()->disk_id());
+    response.set_next_page_token(format_page_token(token));
+  }
+  co_return Status();
+}
+
 Plan plan_project_change(const std::string& name, const v1::Quota& quota, bool is_creation) {
   admin::Change change;
   admin::ChangeProject& project = *change.mutable_change_project();
@@ -40,6 +72,7 @@ Plan plan_project_change(const std::string& name, const v1::Quota& quota, bool i
   project.set_is_creation(is_creation);
   if (quota.has_max_disks()) project.set_max_disk_count(quota.max_disks());
   if (quota.has_max_size_bytes()) project.set_max_provisioned_bytes(quota.max_size_bytes());
+  if (quota.has_max_history_bytes()) project.set_max_history_bytes(quota.max_history_bytes());
   if (quota.has_max_retention_seconds())
     project.set_max_retention_ns(convert_seconds(quota.max_retention_seconds()));
   if (quota.has_max_iops()) project.set_max_iops(quota.max_iops());
@@ -137,11 +170,13 @@ Task<Result<Plan>> plan_revocation(const Call& call, const v1::NameRequest& requ
 }  // namespace
 
 void add_project_handlers(HandlerTable& table) {
+  table.add_query("GetCluster", get_cluster);
   table.add_query("ListProjects", list_projects);
   table.add_query("GetProject", get_project);
   table.add_change("CreateProject", plan_creation, render_creation);
   table.add_change("UpdateProject", plan_update, render_update);
   table.add_change("DeleteProject", plan_deletion, render_deletion);
+  table.add_query("GetUsage", get_usage);
   table.add_query("ListTokens", list_tokens);
   table.add_change("IssueToken", plan_issue, render_issue);
   table.add_change("RevokeToken", plan_revocation, render_name<v1::NameRequest>);

@@ -59,14 +59,20 @@ Result<admin::Point> convert_point(const Call& call, const v1::Point& point, boo
   return result;
 }
 
-Result<admin::Range> convert_range(const Call& call, std::string_view name, const v1::Range& range,
-                                   bool are_ends_required) {
+std::pair<v1::Point, v1::Point> split_range(const v1::Range& range) {
   v1::Point first;
   if (range.has_from_sequence()) first.set_sequence(range.from_sequence());
   if (range.has_from_time()) first.set_time(range.from_time());
   v1::Point last;
   if (range.has_to_sequence()) last.set_sequence(range.to_sequence());
   if (range.has_to_time()) last.set_time(range.to_time());
+  return {first, last};
+}
+
+Result<admin::Range> convert_range(const Call& call, std::string_view name,
+                                   const std::pair<v1::Point, v1::Point>& ends,
+                                   bool are_ends_required) {
+  const auto& [first, last] = ends;
   admin::Range result;
   result.set_name(call.scope_name(name));
   VARVE_ASSIGN_OR_RETURN(*result.mutable_first(),
@@ -127,7 +133,8 @@ Result<PageToken> parse_page_token(const v1::PageRequest& page) {
   std::string bytes;
   PageToken token;
   if (absl::WebSafeBase64Unescape(page.page_token(), &bytes) && token.ParseFromString(bytes) &&
-      std::ranges::all_of(token.name(), absl::ascii_isgraph)) {
+      std::ranges::all_of(token.name() + token.first_snapshot() + token.last_snapshot(),
+                          absl::ascii_isgraph)) {
     return token;
   }
   return make_field_error("page_token", "expected the next_page_token of the previous page");

@@ -11,7 +11,9 @@ Result<int64_t> convert_time(const Call& call, std::string_view field, std::stri
 // Refuses more than one field of point, and none if is_required. prefix precedes their names.
 Result<admin::Point> convert_point(const Call& call, const v1::Point& point, bool is_required,
                                    std::string_view prefix = {});
-Result<admin::Range> convert_range(const Call& call, std::string_view name, const v1::Range& range,
+std::pair<v1::Point, v1::Point> split_range(const v1::Range& range);
+Result<admin::Range> convert_range(const Call& call, std::string_view name,
+                                   const std::pair<v1::Point, v1::Point>& ends,
                                    bool are_ends_required);
 // Returns the scoped new name, which is empty for a restore in place.
 Result<std::string> convert_target(const Call& call, const v1::RestoreTarget& target,

@@ -4,6 +4,7 @@
 
 #include "api/service/labels.h"
 #include "cli/command.h"
+#include "cli/commands/usage_commands.h"
 #include "cli/report/disk_output.h"
 #include "cli/transfer/disk_transfer.h"
 
@@ -119,7 +120,8 @@ void add_query_commands(CommandLine& command_line, CLI::App& group) {
                     "List the deleted disks that can still be undeleted");
   add_parsed_option(
       list.app, "--sort", "COLUMN", list.arguments.sort_key, parse_disk_sort_key,
-      "name (default), or largest first: size, private, history, iops, bandwidth, attached");
+      "name (default), or largest first: size, private, history, iops, bandwidth, latency, "
+      "queue, throttled, attached");
 
   auto info = command_line.add_command(
       group, {"info", "Show a disk's size, history window and address", "varve disk info web-1"},
@@ -231,6 +233,7 @@ CLI::App& add_disk_commands(CommandLine& command_line) {
       {"disk", "Create, inspect and rewind disks", "varve disk create web-1 --size 10G"});
   add_create_command(command_line, group);
   add_query_commands(command_line, group);
+  add_top_command(command_line, group);
   add_set_command(command_line, group);
   add_move_and_resize_commands(command_line, group);
   add_attachment_commands(command_line, group);

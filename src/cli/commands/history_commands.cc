@@ -115,7 +115,12 @@ void add_query_commands(CommandLine& command_line, CLI::App& group) {
                                {"diff", "List the extents in which two states of a disk differ",
                                 "varve disk diff web-1 --from-sequence 1000 --to-sequence 2000"},
                                run_diff);
-  add_range_options(diff.app, diff.arguments.range, "The earlier state", "The later state", true);
+  admin::Range& ends = diff.arguments.range;
+  add_range_options(diff.app, ends, "The earlier state", "The later state", true);
+  add_snapshot_option(*diff.app.get_option_group("Start"), *ends.mutable_first(),
+                      "The earlier state", "--from-snapshot");
+  add_snapshot_option(*diff.app.get_option_group("End"), *ends.mutable_last(), "The later state",
+                      "--to-snapshot");
 
   auto [app, arguments] = command_line.add_command(
       group,

@@ -6,6 +6,7 @@
 #include "api/service/presentation.h"
 #include "api/service/tokens.h"
 #include "cli/command.h"
+#include "cli/commands/usage_commands.h"
 #include "cli/report/disk_output.h"
 
 namespace varve::cli {
@@ -18,13 +19,14 @@ struct ProjectArguments {
   bool is_creation = false;
   std::optional<uint64_t> max_disk_count;
   std::optional<uint64_t> max_provisioned_bytes;
+  std::optional<uint64_t> max_history_bytes;
   std::optional<Duration> max_retention;
   std::optional<uint64_t> max_iops;
   std::optional<uint64_t> max_bytes_per_second;
 };
 
-const TableRow quota_headings{"max disks", "max size", "max retention", "max IOPS",
-                              "max bandwidth"};
+const TableRow quota_headings{"max disks",     "max size", "max history",
+                              "max retention", "max IOPS", "max bandwidth"};
 
 TableRow format_quota(const disk::Quota& quota) {
   const auto format_limit = [](uint64_t limit, const std::string& text) {
@@ -33,6 +35,7 @@ TableRow format_quota(const disk::Quota& quota) {
   return {
       format_limit(quota.max_disk_count(), std::to_string(quota.max_disk_count())),
       format_limit(quota.max_provisioned_bytes(), format_size(quota.max_provisioned_bytes())),
+      format_limit(quota.max_history_bytes(), format_size(quota.max_history_bytes())),
       format_limit(quota.max_retention_ns(), format_duration(Duration(quota.max_retention_ns()))),
       format_limit(quota.max_iops(), std::to_string(quota.max_iops())),
       format_limit(quota.max_bytes_per_second(), format_size(quota.max_bytes_per_second()) + "/s")};
@@ -62,6 +65,7 @@ Task<Status> run_change(Session& session, const ProjectArguments& arguments) {
   if (arguments.max_disk_count) project.set_max_disk_count(*arguments.max_disk_count);
   if (arguments.max_provisioned_bytes)
     project.set_max_provisioned_bytes(*arguments.max_provisioned_bytes);
+  if (arguments.max_history_bytes) project.set_max_history_bytes(*arguments.max_history_bytes);
   if (arguments.max_retention) project.set_max_retention_ns(arguments.max_retention->count());
   if (arguments.max_iops) project.set_max_iops(*arguments.max_iops);
   if (arguments.max_bytes_per_second)
@@ -113,6 +117,8 @@ void add_change_command(CommandLine& command_line, CLI::App& group, const Comman
                     "The number of its disks and images");
   add_parsed_option(quota, "--max-size", "SIZE", arguments.max_provisioned_bytes, parse_size,
                     "The sum of their sizes");
+  add_parsed_option(quota, "--max-history", "SIZE", arguments.max_history_bytes, parse_size,
+                    "What its history, deleted disks, snapshots and images retain");
   const auto parse_limit = [](std::string_view text) -> Result<Duration> {
     return text == "0" ? Duration() : parse_duration(text);
   };
@@ -193,6 +199,7 @@ void add_project_commands(CommandLine& command_line) {
       {"info", "Show a project's quota, and how much of it is used", "varve project info acme"},
       run_info);
   add_name_option(info.app, "name", info.arguments, "The project");
+  add_usage_command(command_line, group);
   auto deletion = command_line.add_command(
       group, {"delete", "Delete an empty project and its tokens", "varve project delete acme"},
       run_delete);

@@ -74,6 +74,8 @@ Task<Status> run_group_snapshot(Session& session, const SnapshotArguments& argum
   admin::Change change;
   change.mutable_create_snapshot()->set_name(arguments.name);
   change.mutable_create_snapshot()->set_group_name(arguments.source.name());
+  if (arguments.source.point().has_time_ns())
+    change.mutable_create_snapshot()->set_group_time_ns(arguments.source.point().time_ns());
   VARVE_CO_ASSIGN_OR_RETURN(
       const admin::ChangeResponse response,
       co_await run_with_progress("Creating the snapshots", session.admin.apply_change(change)));
@@ -84,6 +86,19 @@ Task<Status> run_group_snapshot(Session& session, const SnapshotArguments& argum
     for (const disk::SnapshotRecord& snapshot : response.snapshots())
       print_line(describe_new_snapshot(snapshot));
   }
+  co_return Status();
+}
+
+Task<Status> run_group_snapshot_deletion(Session& session, const SnapshotArguments& arguments) {
+  const std::string& group_name = arguments.source.name();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto changes,
+                            co_await api::plan_group_snapshot_deletion(session.get_query_function(),
+                                                                       group_name, arguments.name));
+  for (const admin::Change& change : changes)
+    VARVE_CO_RETURN_IF_ERROR(co_await session.admin.apply_change(change));
+  print_result(
+      session.is_json, {{"group", get_local_name(group_name)}, {"name", arguments.name}},
+      fmt::format("Deleted the snapshots named {} of the disks of {}", arguments.name, group_name));
   co_return Status();
 }
 
@@ -175,6 +190,15 @@ void add_group_history_commands(CommandLine& command_line, CLI::App& group) {
       run_group_snapshot);
   add_scoped_name_option(app, "name", *arguments.source.mutable_name(), "The group");
   add_name_option(app, "snapshot", arguments.name, "The name of the new snapshots");
+  add_time_option(app, "--time", *arguments.source.mutable_point(), "A past instant");
+  auto deletion = command_line.add_command(
+      group,
+      {"delete-snapshot", "Delete the snapshot of that name from each disk of a group",
+       "varve group delete-snapshot vm-17 nightly"},
+      run_group_snapshot_deletion);
+  add_scoped_name_option(deletion.app, "name", *deletion.arguments.source.mutable_name(),
+                         "The group");
+  add_name_option(deletion.app, "snapshot", deletion.arguments.name, "The snapshots' name");
   add_group_restore_command(command_line, group);
 }
 

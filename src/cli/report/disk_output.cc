@@ -30,11 +30,7 @@ Json convert_to_json(const Session& session, const v1::Disk& disk,
 Task<Status> print_disk_list(Session& session, admin::ListDisks filter, DiskSortKey sort_key) {
   filter.set_project_name(session.project_name);
   VARVE_CO_ASSIGN_OR_RETURN(auto disks, co_await session.admin.list_disks(filter));
-  if (sort_key != nullptr) {
-    std::ranges::sort(disks, {}, [&](const admin::Disk& disk) {
-      return std::pair<double, std::string_view>(-sort_key(disk), disk.name());
-    });
-  }
+  if (sort_key != nullptr) sort_disks(disks, sort_key);
   if (session.is_json) {
     Json values = Json::array();
     for (const admin::Disk& disk : disks)
@@ -66,9 +62,7 @@ Task<Status> print_disk_details(Session& session, std::string name) {
   const auto& [details, attachments] = report;
   const v1::Disk message = api::present_report(report, session.tls != nullptr);
   if (session.is_json) {
-    Json value = convert_to_json(session, message, details);
-    value["backup"] = !details.disk().is_excluded_from_backup();
-    print_json(value);
+    print_json(convert_to_json(session, message, details));
     co_return Status();
   }
   const admin::Disk& disk = details.disk();

@@ -224,6 +224,24 @@ Task<Status> add_group_members(meta::MetaStore& meta, std::string name,
   co_return co_await change_group(meta, name, guard, add);
 }
 
+Task<Status> set_group_members(meta::MetaStore& meta, std::string name,
+                               std::vector<std::string> disk_names, meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto disks, co_await find_disks(meta, name, disk_names));
+  const auto replace = [&](meta::Attempt& attempt, VersionedGroup group) -> Task<Status> {
+    if (!group.exists()) co_return make_missing_group_error(name);
+    GroupRecord remaining;
+    for (const GroupRecord::Member& member : group.value.members()) {
+      if (std::ranges::count(disks, member.disk_id(), &DiskRecord::id) != 0) {
+        *remaining.add_members() = member;
+      } else {
+        attempt.remove(get_member_key(member.disk_id()));
+      }
+    }
+    co_return co_await put_members(attempt, name, std::move(remaining), disks);
+  };
+  co_return co_await change_group(meta, name, guard, replace);
+}
+
 Task<Status> remove_group_members(meta::MetaStore& meta, std::string name,
                                   std::vector<std::string> disk_names, meta::OperationGuard guard) {
   const auto remove = [&](meta::Attempt& attempt, VersionedGroup group) -> Task<Status> {

@@ -50,6 +50,9 @@ Task<Status> add_group_members(meta::MetaStore& meta, std::string name,
 Task<Status> remove_group_members(meta::MetaStore& meta, std::string name,
                                   std::vector<std::string> disk_names,
                                   meta::OperationGuard guard = {});
+Task<Status> set_group_members(meta::MetaStore& meta, std::string name,
+                               std::vector<std::string> disk_names,
+                               meta::OperationGuard guard = {});
 Task<Status> delete_group(meta::MetaStore& meta, std::string name, meta::OperationGuard guard = {});
 
 }  // namespace varve::disk

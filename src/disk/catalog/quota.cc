@@ -5,6 +5,7 @@
 #include "disk/catalog/catalog_index.h"
 #include "disk/catalog/intents.h"
 #include "meta/transaction_runner.h"
+#include "runtime/combinators.h"
 #include "runtime/runtime.h"
 
 namespace varve::disk {
@@ -46,12 +47,11 @@ Task<Result<SizesByName>> read_disk_sizes(meta::MetaStore& meta, std::string pro
   co_return sizes;
 }
 
-// Counts the disks at revision, and the reservations up to own_revision. A later one counts those.
-Task<Result<ProjectUsage>> measure_reserved_usage(meta::MetaStore& meta, std::string project_name,
-                                                  meta::Revision own_revision,
-                                                  meta::Revision revision) {
-  VARVE_CO_ASSIGN_OR_RETURN(SizesByName sizes,
-                            co_await read_disk_sizes(meta, project_name, revision));
+// Reads the reservations up to own_revision. A later one counts those.
+Task<Result<SizesByName>> read_reserved_sizes(meta::MetaStore& meta, std::string project_name,
+                                              meta::Revision own_revision,
+                                              meta::Revision revision) {
+  SizesByName sizes;
   const auto add_size = [&](const std::string& name, uint64_t size_bytes) {
     sizes[name] = std::max(sizes[name], size_bytes);
   };
@@ -74,11 +74,21 @@ Task<Result<ProjectUsage>> measure_reserved_usage(meta::MetaStore& meta, std::st
         add_size(intent.disk().name(), intent.disk().size_bytes());
     }
   }
-  co_return sum_sizes(sizes);
+  co_return sizes;
 }
 
-bool limits_usage(const Quota& quota) {
-  return quota.max_disk_count() != 0 || quota.max_provisioned_bytes() != 0;
+Task<Result<ProjectUsage>> measure_reserved_usage(meta::MetaStore& meta, std::string project_name,
+                                                  meta::Revision own_revision,
+                                                  meta::Revision revision) {
+  std::vector<Task<Result<SizesByName>>> reads;
+  reads.push_back(read_disk_sizes(meta, project_name, revision));
+  reads.push_back(read_reserved_sizes(meta, project_name, own_revision, revision));
+  SizesByName sizes;
+  for (const Result<SizesByName>& part : co_await wait_for_all(std::move(reads))) {
+    VARVE_CO_RETURN_IF_ERROR(part.status());
+    for (const auto& [name, size_bytes] : *part) sizes[name] = std::max(sizes[name], size_bytes);
+  }
+  co_return sum_sizes(sizes);
 }
 
 Status check_usage(const ProjectRecord& project, const ProjectUsage& usage, Growth growth) {
@@ -115,8 +125,6 @@ Task<Status> check_deleted_count(meta::MetaStore& meta, const ProjectRecord& pro
 
 Task<Status> check_reservation(meta::MetaStore& meta, ProjectRecord project,
                                meta::Revision own_revision, Growth growth) {
-  if (growth == Growth::new_disk)
-    VARVE_CO_RETURN_IF_ERROR(co_await check_deleted_count(meta, project, own_revision));
   for (meta::Revision revision = own_revision;;) {
     VARVE_CO_ASSIGN_OR_RETURN(
         const ProjectUsage usage,
@@ -132,10 +140,10 @@ Task<Status> check_reservation(meta::MetaStore& meta, ProjectRecord project,
 
 Task<Result<meta::KeyValue>> add_reservation(meta::MetaStore& meta, std::string project_name,
                                              QuotaReservation reservation, Growth growth,
-                                             meta::OperationGuard guard) {
+                                             meta::OperationGuard guard,
+                                             VersionedProject project = {}) {
   meta::KeyValue entry{.key = fmt::format("{}{:016x}", get_reservation_prefix(project_name),
                                           Runtime::get_current().get_random())};
-  VersionedProject project;
   const auto add = [&](meta::Attempt& attempt) -> Task<Status> {
     std::vector<std::string> keys{get_project_key(project_name), entry.key};
     VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await attempt.read_many(std::move(keys)));
@@ -145,11 +153,28 @@ Task<Result<meta::KeyValue>> add_reservation(meta::MetaStore& meta, std::string 
     attempt.put(get_project_activity_key(project_name), "");
     co_return Status();
   };
-  VARVE_CO_ASSIGN_OR_RETURN(entry.revision,
-                            co_await meta::run_transaction(meta, {.guard = guard}, add));
+  if (project.exists()) {
+    meta::Transaction transaction;
+    transaction.require_revision(get_project_key(project_name), project.revision);
+    transaction.put(entry.key, meta::Revision{}, reservation.SerializeAsString());
+    transaction.mutations.push_back({get_project_activity_key(project_name), ""});
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const meta::CommitResult result,
+        co_await meta::commit_transaction(meta, {.guard = guard}, transaction));
+    if (result.is_applied) entry.revision = result.revision;
+  }
+  if (!entry.exists()) {
+    VARVE_CO_ASSIGN_OR_RETURN(entry.revision,
+                              co_await meta::run_transaction(meta, {.guard = guard}, add));
+  }
   if (!entry.exists()) co_return meta::KeyValue();
   if (!limits_usage(project.value.quota())) co_return entry;
-  const Status status = co_await check_reservation(meta, project.value, entry.revision, growth);
+  std::vector<Task<Status>> checks;
+  if (growth == Growth::new_disk)
+    checks.push_back(check_deleted_count(meta, project.value, entry.revision));
+  checks.push_back(check_reservation(meta, project.value, entry.revision, growth));
+  Status status;
+  for (const Status& result : co_await wait_for_all(std::move(checks))) status.Update(result);
   if (status.ok()) co_return entry;
   co_await release_reservation(meta, std::move(entry));
   co_return status;
@@ -224,20 +249,25 @@ std::string get_reservation_prefix(std::string_view project_name) {
   return fmt::format("{}{}/", reservation_key_prefix, project_name);
 }
 
+bool limits_usage(const Quota& quota) {
+  return quota.max_disk_count() != 0 || quota.max_provisioned_bytes() != 0;
+}
+
 bool needs_reservations(const ProjectRecord& project) {
   return project.name() != default_project_name || limits_usage(project.quota());
 }
 
 Task<Result<meta::KeyValue>> reserve_disk(meta::MetaStore& meta, std::string scoped_name,
                                           uint64_t size_bytes, Growth growth,
-                                          meta::OperationGuard guard) {
+                                          meta::OperationGuard guard,
+                                          VersionedProject project_hint) {
   QuotaReservation reservation;
   reservation.set_disk_name(scoped_name);
   reservation.set_size_bytes(size_bytes);
   reservation.set_guard_key(guard.key);
   reservation.set_guard_revision(get_value(guard.revision));
   return add_reservation(meta, std::string(get_project_name(scoped_name)), std::move(reservation),
-                         growth, std::move(guard));
+                         growth, std::move(guard), std::move(project_hint));
 }
 
 Task<Status> reserve_intents(meta::MetaStore& meta, std::string project_name,

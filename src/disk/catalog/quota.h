@@ -36,12 +36,15 @@ enum class Growth { new_disk, undeleted_disk, larger_disk };
 
 std::string get_reservation_prefix(std::string_view project_name);
 
+bool limits_usage(const Quota& quota);
 // False for the default project without a quota. In any other, it also prevents a deletion.
 bool needs_reservations(const ProjectRecord& project);
 // Returns the reservation for release_reservation. Its key is empty if the change needs none.
+// A current project_hint saves a read.
 Task<Result<meta::KeyValue>> reserve_disk(meta::MetaStore& meta, std::string scoped_name,
                                           uint64_t size_bytes, Growth growth,
-                                          meta::OperationGuard guard);
+                                          meta::OperationGuard guard,
+                                          VersionedProject project_hint = {});
 // Reserves the new disks that the published intents of the operation have in one project.
 Task<Status> reserve_intents(meta::MetaStore& meta, std::string project_name,
                              std::string operation_id, meta::OperationGuard guard);

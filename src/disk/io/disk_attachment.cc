@@ -451,6 +451,7 @@ Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
   if (!disk.attachments.is_fenced(rank))
     info.last_request_number =
         get_last_request_number(disk.attachments.get_state(), info.session_id);
+  local.stream->get_history_quota().update_restriction(disk);
   auto attachment = std::make_unique<DiskAttachment>(std::move(local), std::move(info), request);
   if (resumed_id == SessionId{})
     VARVE_CO_RETURN_IF_ERROR(co_await attachment->wait_for_earlier_writes());

@@ -1,5 +1,6 @@
 #include "disk/operations/disk_activity.h"
 
+#include "disk/catalog/history_quota.h"
 #include "disk/server/disk_server.h"
 #include "disk/state/attachment_rules.h"
 
@@ -51,10 +52,6 @@ DiskActivity summarize_disk(OwnedDisk& disk, MonotonicTime now) {
 
 }  // namespace
 
-uint64_t count_changed_bytes(const history::WriteTotals& totals) {
-  return totals.stored_block_count * block_size + totals.zeroed_bytes;
-}
-
 DiskActivity summarize_head(const history::DiskHead& head) {
   DiskActivity activity;
   uint64_t block_count = head.open_update_count;
@@ -70,7 +67,7 @@ DiskActivity summarize_head(const history::DiskHead& head) {
     share.set_byte_count(visible_count * block_size);
   }
   activity.set_private_bytes(std::min(block_count * block_size, head.size_bytes));
-  activity.set_history_bytes((head.totals - head.oldest_totals).stored_block_count * block_size);
+  activity.set_history_bytes(count_history_bytes(head));
   DiskCounters& counters = *activity.mutable_counters();
   counters.set_write_count(head.totals.write_count);
   counters.set_written_bytes(head.totals.written_bytes);

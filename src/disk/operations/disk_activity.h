@@ -12,8 +12,6 @@ class DiskServer;
 // Served on NodeRecord::server_address: ActivityRequest, ActivityResponse.
 inline constexpr rpc::Method activity_method{0x0410};
 
-// The difference of two results bounds the data that the entries in between have replaced.
-uint64_t count_changed_bytes(const history::WriteTotals& totals);
 // Returns the space of a disk, without load and clients. Reads no object.
 DiskActivity summarize_head(const history::DiskHead& head);
 // Describes the disks of one server thread from memory.

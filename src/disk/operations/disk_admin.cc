@@ -47,6 +47,12 @@ Task<Result<DiskDescription>> DiskAdmin::try_describe_disk(DiskRecord record) {
   co_return description;
 }
 
+Task<Result<ResolvedVersion>> DiskAdmin::resolve_version(DiskVersion version) {
+  VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk,
+                            co_await find_live_or_deleted_disk(context_.meta, version.name));
+  co_return co_await server_.resolve_version(disk.value, version.point);
+}
+
 Task<Result<SequenceNumber>> DiskAdmin::restore_in_place(DiskVersion version, bool is_forced,
                                                          meta::OperationGuard guard) {
   // The owner restores only from the disk's own history, from which that state may have expired.

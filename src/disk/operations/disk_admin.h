@@ -59,6 +59,8 @@ class DiskAdmin {
     return resolve_entry_range(server_, std::move(name), range);
   }
 
+  // Nothing pins the head of the result.
+  Task<Result<ResolvedVersion>> resolve_version(DiskVersion version);
   Task<Result<std::vector<CutPoint>>> select_cut(std::vector<DiskRecord> disks,
                                                  std::optional<WallTime> time) {
     return disk::select_cut(server_, std::move(disks), time);
@@ -105,8 +107,10 @@ class DiskAdmin {
     return create_disk_snapshot(server_, std::move(source), std::move(name), std::move(guard));
   }
   Task<Result<std::vector<SnapshotRecord>>> snapshot_group(std::string group_name, std::string name,
-                                                           meta::OperationGuard guard = {}) {
-    return create_group_snapshot(server_, std::move(group_name), std::move(name), std::move(guard));
+                                                           meta::OperationGuard guard = {},
+                                                           std::optional<WallTime> time = {}) {
+    return create_group_snapshot(server_, std::move(group_name), std::move(name), time,
+                                 std::move(guard));
   }
 
   // See attachment_admin.h.

@@ -9,15 +9,26 @@
 #include "disk/operations/fold_reserve.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 
 namespace {
-constexpr const char* commit_conflict_message = "a collection cycle or a purge intervened";
-}  // namespace
-namespace {
 
+constexpr const char* commit_conflict_message = "a collection cycle or a purge intervened";
 constexpr uint64_t max_disk_size = uint64_t{1} << 50;
+
+Status grow_checkpoint(history::Checkpoint& checkpoint, uint64_t size_bytes) {
+  if (size_bytes == 0) return {};
+  VARVE_RETURN_IF_ERROR(check_disk_size(size_bytes));
+  if (size_bytes < checkpoint.size_bytes) {
+    return make_error(StatusCode::kFailedPrecondition,
+                      "a clone cannot be smaller than its source, which has {} bytes, more than {}",
+                      checkpoint.size_bytes, size_bytes);
+  }
+  checkpoint.size_bytes = size_bytes;
+  return {};
+}
 
 }  // namespace
 
@@ -32,7 +43,9 @@ struct DiskCreator::Creation {
   NewDisk& disk;
   const meta::OperationGuard& guard;
   DiskRecord record = {};
+  VersionedProject project = {};
   meta::KeyValue reservation = {};
+  meta::KeyValue last_removal = {};
 };
 
 Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationGuard guard) {
@@ -45,9 +58,8 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationG
   record.set_name(disk.name);
   record.set_is_image(disk.is_image);
   record.set_is_temporary(disk.is_temporary);
-  *record.mutable_settings() = disk.settings;
   const Duration timeout = context_.options.operation_timeout;
-  const auto attempt_creation = [&](bool) { return try_create_disk(creation); };
+  const auto attempt_creation = [&](bool is_retry) { return try_create_disk(creation, is_retry); };
   Status status = co_await retry_with_backoff(timeout, attempt_creation);
   // The source's fold can use up timeout, so the attempts that need no fold get their own.
   if (status.message() == commit_conflict_message)
@@ -56,20 +68,39 @@ Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationG
   co_return record;
 }
 
-Task<Result<meta::Revision>> DiskCreator::apply_quota(Creation& creation) {
+Task<Status> DiskCreator::apply_quota(Creation& creation, bool is_retry) {
   DiskRecord& record = creation.record;
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const VersionedProject project,
-      co_await read_project(context_.meta, std::string(get_project_name(record.name()))));
-  fit_settings(record, project.value.quota());
-  if (needs_reservations(project.value) && !creation.reservation.exists() &&
+  const std::string project_name(get_project_name(record.name()));
+  // A hint suffices at first, since the creating transaction compares its revision.
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
+                            co_await context_.meta.get(get_project_key(project_name)));
+  Result<VersionedProject> project = parse_project(project_name, entry);
+  if (is_retry || !project.ok()) project = co_await read_project(context_.meta, project_name);
+  VARVE_CO_ASSIGN_OR_RETURN(creation.project, std::move(project));
+  if (limits_usage(creation.project.value.quota()) && !creation.reservation.exists() &&
       !creation.disk.replaces_source) {
     VARVE_CO_ASSIGN_OR_RETURN(
         creation.reservation,
         co_await reserve_disk(context_.meta, record.name(), record.size_bytes(), Growth::new_disk,
-                              creation.guard));
+                              creation.guard, creation.project));
   }
-  co_return project.revision;
+  co_return Status();
+}
+
+Task<Status> DiskCreator::write_head(Creation& creation, history::Checkpoint checkpoint,
+                                     store::ObjectWriter& writer) {
+  DiskRecord& record = creation.record;
+  context_.clock.report_stamped_disk(DiskId{record.id()}, WallTime());
+  const meta::ClusterTime now = context_.get_cluster_time();
+  record.set_created_at_ns(now.wall_time.time_since_epoch().count());
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const Hash head_hash,
+      co_await history::create_disk_head(context_.history, std::move(checkpoint), now, writer,
+                                         DiskId{record.is_image() ? record.id() : 0}));
+  record.set_head(serialize_hash(head_hash));
+  VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
+  VARVE_CO_ASSIGN_OR_RETURN(creation.last_removal, co_await context_.meta.get(last_removal_key));
+  co_return Status();
 }
 
 Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
@@ -101,26 +132,22 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
       context_.history, version.head, version.sequence, writer));
 }
 
-Task<Status> DiskCreator::try_create_disk(Creation& creation) {
+Task<Status> DiskCreator::try_create_disk(Creation& creation, bool is_retry) {
   DiskRecord& record = creation.record;
+  *record.mutable_settings() = creation.disk.settings;
   const meta::OperationGuard& guard = creation.guard;
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch, co_await meta::read_gc_epoch(context_.meta));
   store::ObjectWriter writer(context_.store, gc_epoch);
   VARVE_CO_ASSIGN_OR_RETURN(history::Checkpoint checkpoint,
                             co_await write_initial_checkpoint(creation, writer));
+  VARVE_CO_RETURN_IF_ERROR(grow_checkpoint(checkpoint, creation.disk.clone_size_bytes));
   record.set_size_bytes(checkpoint.size_bytes);
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision project_revision, co_await apply_quota(creation));
-  context_.clock.report_stamped_disk(DiskId{record.id()}, WallTime());
-  const meta::ClusterTime now = context_.get_cluster_time();
-  record.set_created_at_ns(now.wall_time.time_since_epoch().count());
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const Hash head_hash,
-      co_await history::create_disk_head(context_.history, std::move(checkpoint), now, writer,
-                                         DiskId{record.is_image() ? record.id() : 0}));
-  VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
-  record.set_head(serialize_hash(head_hash));
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue last_removal,
-                            co_await context_.meta.get(last_removal_key));
+  std::vector<Task<Status>> steps;
+  steps.push_back(apply_quota(creation, is_retry));
+  steps.push_back(write_head(creation, std::move(checkpoint), writer));
+  for (const Status& status : co_await wait_for_all(std::move(steps)))
+    VARVE_CO_RETURN_IF_ERROR(status);
+  fit_settings(record, creation.project.value.quota());
 
   NameRecord name_record;
   name_record.set_disk_id(record.id());
@@ -130,13 +157,17 @@ Task<Status> DiskCreator::try_create_disk(Creation& creation) {
   transaction.put(get_disk_key(DiskId{record.id()}), meta::Revision{}, record.SerializeAsString());
   if (record.is_image()) add_image_key(transaction, record);
   if (is_rule_enforced("disk.create_precedes_removals"))
-    transaction.require_revision(last_removal_key, last_removal.revision);
+    transaction.require_revision(last_removal_key, creation.last_removal.revision);
   // The source may have stopped being a root, and a later cycle has not seen the new head.
   if (is_rule_enforced("disk.create_requires_gc_epoch"))
     meta::require_gc_epoch(transaction, gc_epoch);
-  transaction.require_revision(get_project_key(get_project_name(record.name())), project_revision);
-  if (creation.reservation.exists())
+  const std::string& project_name = creation.project.value.name();
+  transaction.require_revision(get_project_key(project_name), creation.project.revision);
+  if (creation.reservation.exists()) {
     transaction.mutations.push_back({creation.reservation.key, std::nullopt});
+  } else if (project_name != default_project_name) {
+    transaction.mutations.push_back({get_project_activity_key(project_name), ""});
+  }
   guard.add_comparison(transaction);
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await creations_.commit(std::move(transaction)));

@@ -13,8 +13,9 @@ struct NewDisk {
   bool is_temporary = false;
   // A size in bytes for an empty disk, or the state to clone.
   std::variant<uint64_t, DiskVersion> source;
-  DiskId id{};                   // Zero selects a random one.
-  bool replaces_source = false;  // Then it does not count against its project's quota once more.
+  DiskId id{};                    // Zero selects a random one.
+  bool replaces_source = false;   // Then it does not count against its project's quota once more.
+  uint64_t clone_size_bytes = 0;  // Zero selects the size of the source.
 };
 
 Status check_disk_size(uint64_t size_bytes);
@@ -32,9 +33,11 @@ class DiskCreator {
 
   Task<Result<history::Checkpoint>> write_initial_checkpoint(Creation& creation,
                                                              store::ObjectWriter& writer);
-  // Returns the revision of the project's record.
-  Task<Result<meta::Revision>> apply_quota(Creation& creation);
-  Task<Status> try_create_disk(Creation& creation);
+  // These two run concurrently.
+  Task<Status> apply_quota(Creation& creation, bool is_retry);
+  Task<Status> write_head(Creation& creation, history::Checkpoint checkpoint,
+                          store::ObjectWriter& writer);
+  Task<Status> try_create_disk(Creation& creation, bool is_retry);
 
   DiskServer& server_;
   ServerContext& context_;

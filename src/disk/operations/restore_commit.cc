@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/groups.h"
+#include "disk/catalog/history_quota.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/catalog/retry.h"
 #include "disk/operations/member_holds.h"
@@ -128,6 +129,11 @@ class RestoreCommit {
     intent.mutable_disk()->set_oldest_valid_attachment_id(
         get_value(update.head.attachments.fence.attachment_id));
     set_floor_lead(*intent.mutable_disk(), held_disks_[index], now.wall_time);
+    DiskRecord record = held_disks_[index].record;
+    record.set_size_bytes(update.head.size_bytes);
+    co_await record_restore(context_.meta, record, update.head.get_last_position(), now.wall_time);
+    intent.mutable_disk()->set_last_restore_sequence(record.last_restore_sequence());
+    *intent.mutable_disk()->mutable_history_allowance() = record.history_allowance();
     co_return co_await writer.flush_if_full();
   }
 

@@ -3,10 +3,13 @@
 #include "base/parse.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/groups.h"
+#include "disk/catalog/history_quota.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
 #include "disk/operations/cut.h"
+#include "disk/operations/disk_activity.h"
 #include "disk/operations/fold_reserve.h"
+#include "history/history_index.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "meta/transaction_runner.h"
@@ -38,6 +41,24 @@ Task<Status> check_can_add_snapshot(ServerContext& context, const DiskRecord& di
                        "'{}' has {} snapshots, which is the limit; a deleted one counts until the "
                        "disk's retention has passed",
                        disk.name(), snapshots.size());
+}
+
+Task<Result<history::WriteTotals>> read_totals(history::HistoryContext& context,
+                                               const ResolvedVersion& version) {
+  constexpr uint64_t max_step_entry_count = 4096;
+  if (version.sequence == version.head.last_sequence) co_return version.head.totals;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto interval, co_await history::find_interval(
+                                                     context, version.head, version.sequence));
+  history::HistoryPosition position = interval->start;
+  while (position.sequence < version.sequence) {
+    const uint64_t entry_count = get_value(version.sequence) - get_value(position.sequence);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto entries,
+        co_await history::read_history_entries(context, version.head, get_next(position.sequence),
+                                               std::min(entry_count, max_step_entry_count)));
+    for (const history::HistoryEntry& entry : entries) position.advance(entry);
+  }
+  co_return position.totals;
 }
 
 // The snapshots that one command creates. They share their id.
@@ -85,6 +106,9 @@ class SnapshotSet {
                               convert_missing_to_conflict(co_await history::write_checkpoint_at(
                                   context_.history, version.head, version.sequence, writer)));
     interval.start.sequence = version.sequence;
+    VARVE_CO_ASSIGN_OR_RETURN(
+        interval.start.totals,
+        convert_missing_to_conflict(co_await read_totals(context_.history, version)));
     interval.start.timestamp = WallTime(Duration(common_fields_.created_at_ns()));
     head.size_bytes = interval.checkpoint.size_bytes;
     head.set_last_position(interval.start);
@@ -96,6 +120,9 @@ class SnapshotSet {
     snapshot.set_head(serialize_hash(writer.add_object(head.encode())));
     snapshot.set_sequence(get_value(version.sequence));
     snapshot.set_size_bytes(head.size_bytes);
+    snapshot.set_private_bytes(summarize_head(head).private_bytes());
+    snapshot.set_changed_bytes(count_changed_bytes(head.totals));
+    snapshot.set_last_restore_sequence(source.disk.last_restore_sequence());
     co_return snapshot;
   }
 
@@ -166,6 +193,7 @@ Task<Result<SnapshotRecord>> create_disk_snapshot(DiskServer& server, DiskVersio
 Task<Result<std::vector<SnapshotRecord>>> create_group_snapshot(DiskServer& server,
                                                                 std::string group_name,
                                                                 std::string name,
+                                                                std::optional<WallTime> time,
                                                                 meta::OperationGuard guard) {
   ServerContext& context = server.get_context();
   VARVE_CO_ASSIGN_OR_RETURN(const Group group, co_await read_group(context.meta, group_name));
@@ -174,7 +202,7 @@ Task<Result<std::vector<SnapshotRecord>>> create_group_snapshot(DiskServer& serv
       disks.size(), disks.size(),
       [&](size_t index) { return check_can_add_snapshot(context, disks[index], name); }));
   VARVE_CO_ASSIGN_OR_RETURN(const std::vector<CutPoint> points,
-                            co_await select_cut(server, disks, std::nullopt));
+                            co_await select_cut(server, disks, time));
   SnapshotSet snapshots(server, std::move(name));
   for (size_t index = 0; index < disks.size(); ++index)
     snapshots.add_disk(disks[index], points[index].sequence);

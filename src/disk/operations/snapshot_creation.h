@@ -14,6 +14,7 @@ Task<Result<SnapshotRecord>> create_disk_snapshot(DiskServer& server, DiskVersio
 Task<Result<std::vector<SnapshotRecord>>> create_group_snapshot(DiskServer& server,
                                                                 std::string group_name,
                                                                 std::string name,
+                                                                std::optional<WallTime> time,
                                                                 meta::OperationGuard guard);
 
 }  // namespace varve::disk

@@ -158,6 +158,7 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
     co_return absl::AbortedError("the disk is still leaving this stream");
   }
   ++acquiring_disk_count_;
+  history_quota_.expect_disk();
   const absl::Cleanup end_acquisition = [this] { --acquiring_disk_count_; };
   VARVE_CO_RETURN_IF_ERROR(co_await update_record(*disk, disk->record.value));
   if (is_fenced()) co_return absl::AbortedError("the owner has been fenced");

@@ -2,6 +2,7 @@
 
 #include "disk/fold/fold_pipeline.h"
 #include "disk/ownership/disk_handover.h"
+#include "disk/ownership/history_quota_enforcer.h"
 #include "disk/state/server_status.h"
 #include "meta/commit_batcher.h"
 
@@ -18,6 +19,7 @@ class OwnedStream {
   StreamState& get_state() { return state_; }
   FoldPipeline& get_fold_pipeline() { return fold_pipeline_; }
   DiskHandover& get_handover() { return handover_; }
+  const HistoryQuotaEnforcer& get_history_quota() const { return history_quota_; }
   void add_to_status(DiskServerStatus& status) const;
   // task is cancelled when the stream is destroyed, so it must not share ownership of the stream.
   void spawn(Task<> task) { tasks_.spawn(std::move(task)); }
@@ -57,6 +59,7 @@ class OwnedStream {
   FoldPipeline fold_pipeline_{state_};
   meta::CommitBatcher committer_;
   DiskHandover handover_{state_, fold_pipeline_};
+  HistoryQuotaEnforcer history_quota_{state_};
   size_t acquiring_disk_count_ = 0;
   Condition log_progressed_;
   Condition became_fenced_;

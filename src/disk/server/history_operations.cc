@@ -1,6 +1,7 @@
 #include "disk/server/history_operations.h"
 
 #include "base/safety_rule.h"
+#include "disk/catalog/history_quota.h"
 #include "disk/compat/fenced_direct_clients.h"
 #include "disk/state/attachment_rules.h"
 #include "history/history_queries.h"
@@ -19,7 +20,7 @@ struct NewEntries {
   std::vector<history::HistoryEntry> entries;  // Without sequence numbers and timestamps.
   uint64_t size_bytes = 0;                     // Of the disk afterwards.
   bool fences_attachments = false;
-  bool replaces_named_attachments = false;
+  bool is_restore = false;
 };
 
 // ObjectStore::retain also returns kNotFound while the holders of an object are unreachable. The
@@ -57,7 +58,10 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::Operati
 
   DiskRecord record = disk.record.value;
   change_size(record, change.size_bytes);
-  if (change.replaces_named_attachments) {
+  if (change.is_restore) {
+    co_await record_restore(state.context.meta, record,
+                            {sequence, timestamp, disk.history->get_head().totals},
+                            state.context.get_cluster_time().wall_time);
     replace_named_attachments(record, disk.attachments.get_state().fence.attachment_id,
                               [&] { return disk.attachments.allocate_id(); });
   }
@@ -113,7 +117,7 @@ Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber s
         co_return NewEntries{{entry},
                              size_bytes,
                              is_rule_enforced("disk.restore_fences_attachments"),
-                             /*replaces_named_attachments=*/true};
+                             /*is_restore=*/true};
       }));
   co_return Status();
 }
@@ -154,6 +158,12 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
   ServerContext& context = stream.get_state().context;
   if (context.store.is_full() || context.store.awaits_nodes_with_space())
     co_return absl::ResourceExhaustedError("the cluster is full");
+  stream.get_history_quota().update_restriction(disk);
+  if (disk.admission.history_restriction.refuses_writes) {
+    co_return make_error(StatusCode::kResourceExhausted,
+                         "'{}' exceeds its share of the project's history quota",
+                         disk.record.value.name());
+  }
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<history::HistoryEntry> entries,
                             co_await read_replay_step(context.history, std::move(request)));
   const uint64_t size_bytes = disk.record.value.size_bytes();

@@ -86,10 +86,8 @@ void LatencyMeter::advance_window(MonotonicTime now) {
 
 void LatencyMeter::count_throttling_until(MonotonicTime time) {
   if (time <= throttling_start_) return;
-  const Duration duration =
+  current_.throttled_duration +=
       std::max(std::min(time, throttling_end_) - throttling_start_, Duration());
-  current_.throttled_duration += duration;
-  total_throttled_duration_ += duration;
   throttling_start_ = time;
 }
 

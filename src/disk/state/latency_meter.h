@@ -34,8 +34,6 @@ class LatencyMeter {
   void record_throttling(MonotonicTime now, MonotonicTime end_time);
 
   Summary get_summary(MonotonicTime now);
-  // Since the meter's creation, up to the last call of another method.
-  Duration get_throttled_duration() const { return total_throttled_duration_; }
 
  private:
   struct Window {
@@ -54,7 +52,6 @@ class LatencyMeter {
   // The part of the current delay that is not counted yet.
   MonotonicTime throttling_start_;
   MonotonicTime throttling_end_;
-  Duration total_throttled_duration_{};
 };
 
 }  // namespace varve::disk

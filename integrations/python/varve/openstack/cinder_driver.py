@@ -5,7 +5,6 @@ A volume's provider_location is PROJECT/DISK, and a snapshot's is the name of it
 """
 
 import contextlib
-import hashlib
 import logging
 import shutil
 import socket
@@ -44,6 +43,7 @@ OPTIONS = [
 cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
 
 _GIBIBYTE = 1 << 30
+_MAX_COPY_COUNT = 3  # Stripes take less.
 _COPY_CHUNK_BYTES = 4 << 20
 _IMAGE_PREFIX = "glance-"
 _LOOKUP_TOKEN_PREFIX = "nova-"
@@ -111,19 +111,22 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         except (ValueError, OSError) as error:
             raise exception.InvalidInput(
                 reason=f"varve_api_urls={urls}, varve_credentials={credentials}: {error}")
-        cluster_identity = repr((sorted(urls), self._ca_certificate)).encode()
-        self._location_info = f"{PROTOCOL}:{hashlib.sha256(cluster_identity).hexdigest()}"
 
     @_convert_errors()
     def check_for_setup_error(self) -> None:
-        next(self._client.list_projects(), None)  # Only an administrator may.
+        self._location_info = f"{PROTOCOL}:{self._client.get_cluster()['id']}"
 
+    @_convert_errors()
     def _update_volume_stats(self) -> None:
+        cluster = self._client.get_cluster()
         self._stats = {
             "volume_backend_name": self.configuration.safe_get("volume_backend_name") or PROTOCOL,
             "vendor_name": "Varve", "driver_version": self.VERSION, "storage_protocol": PROTOCOL,
-            # The API does not report the cluster's capacity.
-            "total_capacity_gb": "unknown", "free_capacity_gb": "unknown", "reserved_percentage": 0,
+            "total_capacity_gb": cluster["capacity_bytes"] / _MAX_COPY_COUNT / _GIBIBYTE,
+            "free_capacity_gb": cluster["available_bytes"] / _MAX_COPY_COUNT / _GIBIBYTE,
+            "provisioned_capacity_gb": cluster["logical_bytes"] / _GIBIBYTE,
+            "max_over_subscription_ratio": self.configuration.max_over_subscription_ratio,
+            "reserved_percentage": self.configuration.reserved_percentage,
             "thin_provisioning_support": True, "multiattach": True, "online_extend_support": False,
             "consistent_group_snapshot_enabled": True, "location_info": self._location_info,
         }
@@ -155,15 +158,13 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         extra_specs = volume.volume_type.extra_specs
         settings = _parse_settings(extra_specs)
         disk = DiskHandle(self._ensure_project(volume), volume.name)
-        size_bytes = volume.size * _GIBIBYTE
         if source:  # A clone would otherwise inherit the limits of its source's volume type.
             settings = {**self._get_default_limits(disk.project), **settings}
         # Cinder repeats a creation that has failed, possibly after the disk was created.
         with contextlib.suppress(AlreadyExistsError):
-            disk.project.create_disk(disk.name, size_bytes=None if source else size_bytes,
-                                     source=source, shared=_is_shared(extra_specs),
+            disk.project.create_disk(disk.name, size_bytes=volume.size * _GIBIBYTE, source=source,
+                                     shared=_is_shared(extra_specs),
                                      labels={_VOLUME_LABEL: volume.id}, **settings)
-        disk.grow_to(size_bytes)
         self._join_group(volume, disk)
         # A retype that copies the volume finishes by adopting the copy's multiattach.
         return {"provider_location": disk.format_location(), "multiattach": _is_shared(extra_specs)}
@@ -262,18 +263,15 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
                     reason=f"shared={record['shared']} differs from the extra spec multiattach")
             # Cinder sets volume.size only afterwards.
             disk.grow_to(self.manage_existing_get_size(volume, existing_ref) * _GIBIBYTE)
-            disk.project.update_disk(
-                disk.name, labels={**record["labels"], _VOLUME_LABEL: volume.id},
-                **_parse_settings(extra_specs))
+            disk.project.update_disk(disk.name, add_labels={_VOLUME_LABEL: volume.id},
+                                     **_parse_settings(extra_specs))
         return {"provider_location": disk.format_location()}
 
     @_convert_errors()
     def unmanage(self, volume: Any) -> None:
         disk = self._locate_disk(volume)
         with contextlib.suppress(NotFoundError):
-            labels = disk.project.get_disk(disk.name)["labels"]
-            labels.pop(_VOLUME_LABEL, None)
-            disk.project.update_disk(disk.name, labels=labels)
+            disk.project.update_disk(disk.name, remove_labels=[_VOLUME_LABEL])
         self._leave_group(volume, disk)
 
     # Snapshots

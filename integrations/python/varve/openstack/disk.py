@@ -65,14 +65,11 @@ def list_group_disks(project: ProjectClient, group_name: str) -> set[str]:
 
 def set_group_disks(project: ProjectClient, group_name: str, disk_names: set[str]) -> None:
     """Varve has no empty groups, so the group exists only while disk_names is not empty."""
-    current_names = list_group_disks(project, group_name)
-    if not current_names & disk_names:
-        if current_names:
+    try:
+        if disk_names:
+            project.set_group_disks(group_name, sorted(disk_names))
+        else:
             project.delete_group(group_name)
+    except NotFoundError:
         if disk_names:
             project.create_group(group_name, sorted(disk_names))
-        return
-    if current_names - disk_names:
-        project.remove_group_disks(group_name, sorted(current_names - disk_names))
-    if disk_names - current_names:
-        project.add_group_disks(group_name, sorted(disk_names - current_names))
