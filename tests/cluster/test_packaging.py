@@ -43,6 +43,16 @@ class TestPackage:
             copy.write_text(unit.read_text().replace("=varve ", f"={root}/usr/bin/varve "))
             assert unit.name not in run_program("systemd-analyze", "verify", copy).stderr
 
+    @pytest.mark.parametrize("service", ["cinder-backup", "cinder-volume", "nova-compute"])
+    def test_program_of_an_openstack_service_loads_the_packaged_module(self, package, service):
+        _, root = package
+        environment = {"PYTHONPATH": str(root / "usr/lib/python3/dist-packages")}
+        assert (root / "usr/share/doc/varve/examples/varve-openstack.conf").exists()
+        program = root / f"usr/bin/varve-{service}"
+        assert os.access(program, os.X_OK)
+        script = program.read_text().removesuffix("()\n") + ".__name__"
+        run_program("/usr/bin/python3", "-B", "-c", script, env=environment)
+
     @pytest.mark.parametrize("words, expected", [
         ("cl", ["cluster", "client"]),
         ("--cluster x disk res", ["restore", "restore-many", "resize"]),
