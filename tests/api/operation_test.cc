@@ -69,8 +69,9 @@ TEST(IdempotencyTest, ResumedOperationAppliesNoStepAgain) {
           cluster.schedule_after(0s, [&] { cluster.get_host(0).kill(); });
           return CommitFault::lose_request;
         });
-    EXPECT_THAT(cluster.call(replay), HasStatus(0));
+    cluster.call(replay);  // Its response need not wait for that commit.
     cluster.run_for(20s);
+    EXPECT_EQ(count, 2);
     const int last_sequence = cluster.expect_success(move_to_node(replay, 1))["last_sequence"];
     return last_sequence == 1
                ? Status()

@@ -269,19 +269,31 @@ class ApiServer::Pipeline {
     co_return record;
   }
 
+  // Few requests are repetitions, and recording one finds its first record without an extra read.
+  // Only an upload has a plan that is too expensive to repeat.
+  Task<Result<VersionedApiOperation>> find_or_start_operation(const Exchange& exchange,
+                                                              std::string key, std::string digest,
+                                                              std::string& secret) {
+    const bool may_exist = exchange.call.http_request.find_header("idempotency-key") != nullptr;
+    if (may_exist && exchange.endpoint.route.method() == "PUT") {
+      VARVE_CO_ASSIGN_OR_RETURN(auto record, co_await operations_.read_operation(key));
+      if (record.exists()) co_return record;
+    }
+    Result<VersionedApiOperation> started = co_await start_operation(exchange, key, digest, secret);
+    if (started.ok() || !may_exist) co_return started;
+    // The first request may have changed what the plan depends on.
+    VARVE_CO_ASSIGN_OR_RETURN(auto record, co_await operations_.read_operation(key));
+    co_return record.exists() ? record : started;
+  }
+
   Task<Result<http::Response>> handle_change(const Exchange& exchange) {
     const http::Request& request = exchange.call.http_request;
     VARVE_CO_ASSIGN_OR_RETURN(const std::string id, choose_operation_id(exchange));
     const std::string key = get_api_operation_key(exchange.project_id, id);
     const std::string digest = compute_request_digest(exchange.endpoint, exchange.request, request);
-    VersionedApiOperation record;
-    if (request.find_header("idempotency-key") != nullptr) {
-      VARVE_CO_ASSIGN_OR_RETURN(record, co_await operations_.read_operation(key));
-    }
     std::string secret;
-    if (!record.exists()) {
-      VARVE_CO_ASSIGN_OR_RETURN(record, co_await start_operation(exchange, key, digest, secret));
-    }
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedApiOperation record,
+                              co_await find_or_start_operation(exchange, key, digest, secret));
     if (record.value.request_digest() != digest) {
       co_return attach_http_status(
           make_field_error("Idempotency-Key", "it has been used for another request"), 422);

@@ -161,6 +161,8 @@ Task<Result<ApiOperation>> OperationExecutor::try_finish(const std::string& key,
   operation.clear_request();
   operation.clear_steps();
   operation.clear_cleanup();
+  // The change journal has every outcome, so a node that resumed the operation would succeed too.
+  if (outcome.ok()) running_operations_.at(key).set_value(operation);
   meta::Transaction transaction;
   transaction.put(key, versioned.revision, operation.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(
