@@ -12,6 +12,7 @@ Generated by `scripts/index-journal`.
 | [The HTTP API translates into the changes of the command line](decisions/http-api.md) | 2027-01-10 | current |
 | [OpenStack gets a project per tenant, and Nova looks up export names](decisions/openstack.md) | 2027-01-10 | current |
 | [Peer health and failed devices](decisions/peer-health.md) | 2027-01-08 | current |
+| [Usage is sampled into a ledger, and latency is measured with the loop's cached time](decisions/usage.md) | 2027-01-10 | current |
 
 ## Measurements
 
@@ -23,6 +24,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
 | [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | fixed |
 | [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |

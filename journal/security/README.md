@@ -9,6 +9,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [A revocation is recorded, delivered and confirmed](decisions/grant-revocation.md) | 2027-01-10 | current |
+| [The history quota is a verdict per project, which owners apply to their heads](decisions/history-quota.md) | 2027-01-10 | current |
 | [Projects are prefixes of names, and quotas are reservations](decisions/projects-and-quotas.md) | 2027-01-10 | current |
 
 ## Bugs

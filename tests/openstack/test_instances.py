@@ -277,7 +277,8 @@ def test_evacuation_fences_a_guest_that_still_runs(cloud, tenant, server):
     source_host = server.get_host()
     update_compute_service(cloud, source_host, {"forced_down": True})
     server.run_action("evacuate", "ACTIVE", {})
-    assert server.get_host() != source_host
+    # Nova saves the new host after the status.
+    wait_until(lambda: server.get_host() != source_host, "the server had another host")
     assert tenant.list_attached_hosts(server.volume_id) == [(server.get_host(), "valid")]
     assert server.run_command("dd if=/dev/zero of=/dev/vda count=1 bs=4k conv=fsync || echo failed",
                               source_host) == "failed"

@@ -12,7 +12,7 @@ class HistoryQuotaEnforcer {
  public:
   explicit HistoryQuotaEnforcer(StreamState& stream);
 
-  // Call it before a disk's acquisition is committed, which takes longer than reading the verdicts.
+  // Call it before a disk's acquisition is committed. Nothing waits for the read that it starts.
   void expect_disk();
   // It also runs once per second while there is a verdict.
   void update_restriction(OwnedDisk& disk) const;

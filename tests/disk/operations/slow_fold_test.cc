@@ -7,14 +7,17 @@ namespace varve::disk {
 namespace {
 
 // Loses the commit of every fold while is_lost returns true. The folds' reads succeed.
+// The disk's owner is node 0. Other nodes write the records of their idle streams at any time.
 void lose_fold_commits(DiskCluster& cluster, std::function<bool()> is_lost) {
-  cluster.get_etcd().set_commit_hook([is_lost](const auto&, const meta::Transaction& transaction) {
-    const bool is_fold = std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
-      return mutation.key.starts_with("streams/");
-    });
-    return is_fold && is_lost() ? simulator::CommitFault::lose_request
-                                : simulator::CommitFault::none;
-  });
+  cluster.get_etcd().set_commit_hook(
+      [is_lost, owner = &cluster.get_node(0).get_host()](const simulator::Host& client,
+                                                         const meta::Transaction& transaction) {
+        const bool is_fold = std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
+          return mutation.key.starts_with("streams/");
+        });
+        return is_fold && &client == owner && is_lost() ? simulator::CommitFault::lose_request
+                                                        : simulator::CommitFault::none;
+      });
 }
 
 // Leaves disk "a" with a write whose fold cannot commit for delay.
