@@ -18,7 +18,8 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [The HTTP API with 100,000 disks, and under a flood](measurements/http-api.md) | 2027-01-10 | recorded |
+| [A change of the HTTP API costs what its requests to etcd cost](measurements/api-requests-to-etcd.md) | 2027-01-10 | recorded |
+| [The HTTP API with 100,000 disks, and under a flood](measurements/http-api.md) | 2027-01-10 | superseded |
 
 ## Bugs
 

@@ -1,6 +1,6 @@
 # The HTTP API with 100,000 disks, and under a flood
 
-Date: 2027-01-10. Commit: 4e2b448. Status: recorded.
+Date: 2027-01-10. Commit: 4e2b448. Status: superseded by [fewer requests to etcd](api-requests-to-etcd.md).
 
 Three nodes with one server thread each, five etcd members and the Python client shared four cores, on tmpfs and without TLS. The machine's load average was 90 to 180 on 32 cores, so every time is an upper bound.
 
