@@ -13,7 +13,7 @@ In `BusyDisksContinueWhileAFoldPutsItsBlocksAgain`, a busy disk stalls for 10.3 
 
 **Spread backlogs.** A gateway resumes all its disks at one successor. Once that has loaded a disk's headers, it redirects a disk with 32 MiB unfolded to the successor that the disk's id selects.
 Quiet disks are not delayed, and a stream has at most 16 such disks. A node declines a disk once, so a successor that cannot acquire it causes no loop.
-Five seconds after the kill, the fullest node had 555 and 579 MiB unfolded, against 769 and 782. The ids are random, so one run still left three of four busy disks on the first successor.
+Five seconds after the kill, the fullest node had 555 and 579 MiB unfolded, against 719 to 827. The ids are random, so one run still left three of four busy disks on the first successor.
 
 | rejected | why |
 |---|---|

@@ -15,4 +15,4 @@ The gateway then took seconds of silence for load: it checked the owner late, ke
 
 **Rejected.** The minimum of the last two responses: a ping and a handshake both end with the pause.
 
-**Test.** `HidesPausedOwnerWhileItsSuccessorIsPausedAgain`.
+**Test.** `HidesPausedOwnerWhileItsSuccessorIsPausedAgain`, which stalls for 5.5 s without the fix.
