@@ -17,6 +17,9 @@ DISKS_PER_CREATION = 2000
 CONCURRENT_COMMAND_COUNT = 8
 # A gateway has three threads, up to three more while it attaches disks, and its keeper has one.
 THREADS_PER_GATEWAY = 7
+# Real gateways take no CPU time from the nodes, whose few threads would otherwise compete with
+# thousands of equal ones.
+GATEWAY_NICE_VALUE = 19
 MIN_AVAILABLE_KIB = 8 << 20
 
 
@@ -94,6 +97,7 @@ class Fleet:
                     [self._cluster.binary.resolve(), "gateway", "--cluster", ".", "--listen",
                      self.get_socket_path(name)], cwd=self._cluster.directory / "clients" / name,
                     stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, stderr=log_file)
+                os.setpriority(os.PRIO_PROCESS, self.gateways[name].pid, GATEWAY_NICE_VALUE)
                 check_host_limits()
 
     def kill_gateways(self) -> None:

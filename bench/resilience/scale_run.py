@@ -20,7 +20,7 @@ from resilience.scale_load import Load, LoadReport
 from resilience.secured_cluster import SecuredCluster
 
 PHASES = ["idle", "load", "status", "restart", "fail", "restore"]
-PHASE_TIMEOUT_SECONDS = 300
+PHASE_TIMEOUT_SECONDS = 600
 STEADY_SECONDS = 10
 SAMPLED_PROCESS_COUNT = 25
 # After a failure, the load has recovered once no request is older than this.

@@ -19,8 +19,6 @@ constexpr size_t max_total_timeout_doubling_count = 2;
 // After a restart nothing suggests that the former server has failed, and all gateways may be
 // connecting to it.
 constexpr Duration former_server_response_timeout = 1s;
-// After a restart, this many disks of one former server search for another at once.
-constexpr size_t max_restart_search_count = 2;
 constexpr Duration server_list_retry_delay = 1s;
 constexpr Duration idle_ping_interval = 1s;
 constexpr Duration former_server_poll_interval = 1s;
@@ -245,44 +243,61 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::resume_export(nbd::ExportChoice c
       failed_address);
 }
 
+// A search costs other nodes connections and reads of etcd. If all disks of all gateways searched
+// while their servers are busy with the restart, none would ever finish. So few search at once, and
+// the others wait at the server that those have found.
 Task<Result<nbd::OpenedExport>> GatewayRouter::resume_after_restart(nbd::ExportChoice choice,
                                                                     std::string former_address) {
   if (former_address.empty()) co_return co_await open_export(std::move(choice), true);
-  FormerServer& former = former_servers_[former_address];
-  if (former.search_count >= max_restart_search_count) {
-    if (auto opened = co_await resume_at_former_server(choice, former_address, former))
-      co_return *std::move(opened);
+  RestartGroup& group = restart_groups_.try_emplace(former_address, former_address).first->second;
+  ++group.disk_count;
+  const absl::Cleanup leave_group = [&group] { --group.disk_count; };
+  for (size_t attempt_count = 1;; ++attempt_count) {
+    if (const std::optional<Semaphore::Permit> slot = group.search_slots.try_acquire()) {
+      Result<nbd::OpenedExport> opened = co_await search_for_group(choice, group);
+      if (!absl::IsDeadlineExceeded(opened.status())) co_return opened;
+      // The slot goes to another disk, if there is one.
+      if (group.disk_count <= group.max_search_count) continue;
+    }
+    std::optional<Result<nbd::OpenedExport>> result;
+    const std::string address = group.address;
+    TaskGroup attempt;
+    attempt.spawn(
+        store_result(open_or_wait(choice, address, attempt_count), result, group.has_changed));
+    while (!result && group.address == address) co_await group.has_changed.wait();
+    if (result && (result->ok() || is_refusal(result->status()))) co_return *std::move(result);
   }
-  ++former.search_count;
-  const absl::Cleanup end_search = [&former] { --former.search_count; };
-  Result<nbd::OpenedExport> opened = co_await hedge_at_former_server(
-      open_on_any_server(choice, former_address, OpenReason::gateway_restart), choice,
-      former_address);
-  if (opened.ok() && opened->address != former_address && !opened->may_be_relayed &&
-      !get_server(former_address).has_recent_reply(former_server_response_timeout)) {
-    former.has_failed.set_value(true);
+}
+
+// The disk may be one that no node can serve, so this ends with kDeadlineExceeded.
+Task<Result<nbd::OpenedExport>> GatewayRouter::search_for_group(nbd::ExportChoice choice,
+                                                                RestartGroup& group) {
+  const std::string address = group.address;
+  Result<nbd::OpenedExport> opened = co_await run_with_timeout(
+      get_timeouts(0, SIZE_MAX).total,
+      hedge_at_former_server(open_on_any_server(choice, address, OpenReason::gateway_restart),
+                             choice, address));
+  if (opened.ok() && group.address == address &&
+      !get_server(address).has_recent_reply(former_server_response_timeout)) {
+    group.address = opened->address;
+    group.has_changed.notify_all();
   }
   co_return opened;
 }
 
-// A search costs other nodes connections and reads of etcd. If all disks of all gateways searched
-// while their servers are busy with the restart, that would prolong it.
-Task<std::optional<nbd::OpenedExport>> GatewayRouter::resume_at_former_server(
-    nbd::ExportChoice choice, std::string address, FormerServer& former) {
-  if (former.has_failed.is_ready()) co_return std::nullopt;
-  const AttemptTimeouts timeouts{.response = options_.attempt_timeout,
-                                 .total = get_timeouts(0, SIZE_MAX).total};
-  std::optional<Result<nbd::OpenResult>> result;
-  std::optional<bool> has_failed;
-  Condition is_done;
-  TaskGroup tasks;
-  tasks.spawn(store_result(open_on_server(std::move(address), std::move(choice), timeouts), result,
-                           is_done));
-  tasks.spawn(store_result(former.has_failed.wait_for_value(), has_failed, is_done));
-  while (!result && !has_failed) co_await is_done.wait();
-  auto* const opened = result && result->ok() ? std::get_if<nbd::OpenedExport>(&**result) : nullptr;
-  if (opened == nullptr) co_return std::nullopt;
-  co_return std::move(*opened);
+// Makes one attempt with the longest timeout. A failure is returned after the delay of a retry.
+Task<Result<nbd::OpenedExport>> GatewayRouter::open_or_wait(nbd::ExportChoice choice,
+                                                            std::string address,
+                                                            size_t attempt_count) {
+  const Duration timeout = get_timeouts(0, SIZE_MAX).total;
+  auto result =
+      co_await follow_redirects(std::move(address), std::move(choice), {timeout, timeout}, {});
+  if (result.ok()) {
+    retries_.record_success();
+    co_return std::move(**result);
+  }
+  if (!is_refusal(result.status())) co_await retries_.wait_before_retry(attempt_count);
+  co_return result.status();
 }
 
 // Only the owner can resume an attachment without etcd; every other node takes attempt_timeout to

@@ -84,10 +84,16 @@ class GatewayRouter {
     MonotonicTime confirmation_time = MonotonicTime::min();  // A successor last named the owner.
   };
 
-  // A server on which disks of this gateway were before its restart.
-  struct FormerServer {
-    size_t search_count = 0;  // Of its disks that ask other servers too.
-    Future<bool> has_failed;  // Set once a search has found one of them elsewhere.
+  // The disks that one server had before the restart of this gateway.
+  struct RestartGroup {
+    static constexpr size_t max_search_count = 2;
+
+    explicit RestartGroup(std::string former_address) : address(std::move(former_address)) {}
+
+    std::string address;    // Of that server, until a search finds that another has replaced it.
+    size_t disk_count = 0;  // Of those that have yet to resume.
+    Semaphore search_slots{max_search_count};
+    Condition has_changed;
   };
 
   AttemptTimeouts get_timeouts(size_t failed_attempt_count, size_t timed_out_count = 0) const;
@@ -109,10 +115,9 @@ class GatewayRouter {
                                                AttemptTimeouts timeouts);
   Task<Result<nbd::OpenedExport>> open_on_any_server(nbd::ExportChoice choice, std::string address,
                                                      OpenReason reason);
-  // Returns nothing if the disk needs a search.
-  Task<std::optional<nbd::OpenedExport>> resume_at_former_server(nbd::ExportChoice choice,
-                                                                 std::string address,
-                                                                 FormerServer& former);
+  Task<Result<nbd::OpenedExport>> search_for_group(nbd::ExportChoice choice, RestartGroup& group);
+  Task<Result<nbd::OpenedExport>> open_or_wait(nbd::ExportChoice choice, std::string address,
+                                               size_t attempt_count);
   Task<Result<nbd::OpenedExport>> poll_former_server(nbd::ExportChoice choice, std::string address);
   Task<Result<nbd::OpenedExport>> hedge_at_former_server(Task<Result<nbd::OpenedExport>> search,
                                                          nbd::ExportChoice choice,
@@ -143,7 +148,7 @@ class GatewayRouter {
   std::optional<MonotonicTime> next_scan_time_;
   Condition needs_watch_;
   std::map<std::string, OwnerChecks> owner_checks_;     // By the address of the owner.
-  std::map<std::string, FormerServer> former_servers_;  // By address.
+  std::map<std::string, RestartGroup> restart_groups_;  // By the former address.
   std::set<Resumption> pending_resumptions_;
   bool is_server_list_suspect_ = false;
   RetryPacer retries_{runtime_};

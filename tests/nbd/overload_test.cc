@@ -104,6 +104,26 @@ TEST_F(RestartedGatewayTest, FewDisksSearchWhileTheFormerServerIsSlow) {
   EXPECT_LT(cluster_.get_exports().attach_call_count, disk_count * 3 / 2);
 }
 
+TEST_F(RestartedGatewayTest, FewDisksSearchWhileNoServerOpensADisk) {
+  cluster_.get_exports().isolated_nodes = {1, 2, 3};
+  cluster_.get_exports().isolated_attach_delay = 1s;
+  cluster_.get_host(0).pause();
+  cluster_.schedule_after(9s, [this] { cluster_.get_host(0).resume(); });
+  EXPECT_EQ(resume_all_disks(30s), disk_count);
+  EXPECT_LT(cluster_.get_exports().attach_call_count, 3 * disk_count);
+}
+
+TEST_F(RestartedGatewayTest, AllDisksFollowTheFirstAwayFromAKilledServer) {
+  cluster_.get_host(0).kill();
+  // The first two disks, and then all others, each take a takeover of 500 ms.
+  EXPECT_EQ(resume_all_disks(1200ms), 0);
+}
+
+TEST_F(RestartedGatewayTest, AllDisksFollowTheFirstThroughARelay) {
+  cluster_.get_network().partition(cluster_.get_driver().get_host(), cluster_.get_host(0));
+  EXPECT_EQ(resume_all_disks(4s), 0);
+}
+
 TEST_F(RestartedGatewayTest, AllDisksFollowTheFirstAwayFromAPausedServer) {
   cluster_.get_host(0).pause();
   EXPECT_EQ(resume_all_disks(2500ms), 0);
