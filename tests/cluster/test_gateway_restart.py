@@ -141,10 +141,11 @@ def test_keeper_takes_the_connections_of_a_gateway_that_died_before_it_was_accep
         cluster.create_disk(name, MEBIBYTE)
     address = cluster.start_gateway()
     with NbdClient(address, "old") as old_client:
-        keeper_pid = list_keeper_pids(cluster)[0]
+        keeper_pid = wait_until(lambda: list_keeper_pids(cluster), "a keeper started")[0]
         os.kill(keeper_pid, signal.SIGSTOP)
         try:
             restart_gateway(cluster, address)
+            wait_until(lambda: read_gateway_logs(cluster).count("Listening") == 2, "it listened")
             new_client = NbdClient(address, "new")
             new_client.write(0, b"data")
             restart_gateway(cluster, address)
