@@ -42,6 +42,7 @@ INSTANTIATE_TEST_SUITE_P(OwnerAndRelay, ExportAccessTest, testing::Values(0, 1))
 TEST_P(ExportAccessTest, ConnectionsWithoutACredentialLockOutNoClient) {
   NbdCluster cluster(1, {.max_connections = 16}, node_.get());
   std::vector<std::unique_ptr<Socket>> sockets;
+  sockets.reserve(100);
   for (int index = 0; index < 100; ++index)
     sockets.push_back(cluster.run(cluster.get_driver().connect(address_)).value());
   const std::unique_ptr<NbdClient> client = cluster.connect(address_, "disk", client_.get());

@@ -76,6 +76,7 @@ TEST_F(TlsLimitTest, ConnectionsWithoutACredentialLockOutNoPeer) {
                    {.max_connection_count = 4, .handshake_timeout = 1h});
   ASSERT_OK(server.listen("127.0.0.1:0"));
   std::vector<std::unique_ptr<Socket>> sockets;
+  sockets.reserve(20);
   for (int index = 0; index < 20; ++index)
     sockets.push_back(run(runtime_->connect(server.get_address())).value());
   RpcClient client(*runtime_, node_tls_.get());
