@@ -44,6 +44,7 @@ These are 4,000 random blocks of each kind, in the processor's cache, with the e
 | PostgreSQL's log under pgbench | 1,143; 3.6 | −1.7%; 3.3 | −2.8%; 2.6 | +2.9%; +6% |
 | pgbench's tables | 852; 1.9 | −2.1%; 2.1 | −2.4%; 1.7 | +2.2%; +6% |
 
+In running nodes, compression fell from [10.5% of the time to 6.4% with AVX2 and 4.7% with AVX-512](../../disk/decisions/hashing-logged-writes.md#measurements).
 Without that choice, pgbench's tables took 4.5 and 3.3 µs. Decoding is up to 9% faster, since there are fewer matches. An acceleration of 4 saved at most 30% of liblz4's time.
 No processor that lacks AVX-512 was measured. liblz4 decoded both encoders' results for 977,000 blocks of `/usr`, and for 277,000 inputs of the fuzzer under ASan.
 
