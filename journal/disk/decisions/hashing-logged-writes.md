@@ -42,7 +42,7 @@ One binary ran in three modes, alternately, on eight cores and tmpfs, while the 
 | ... the unchanged gateways | 0.92, 0.97, 0.74 | 0.99, 0.80, 0.98 | 0.85, 0.73 |
 
 By the shares, the encoder saves 4% of the nodes' time with AVX2 and 6% with AVX-512, and early hashing 1%. **The absolute times of `mixed` do not show that,** because the host's load moved them by more, as the gateways' show.
-Divided by the gateways' time, the nodes' without etcd fell by 2% and 8% for `mixed`, and by 12% and 9% for 1 MiB. **The target of 4.0 ms per MiB is missed.**
+Divided by the gateways' time, the nodes' without etcd fell by 2% and 8% for `mixed`, and by 12% and 11% for 1 MiB. **The target of 4.0 ms per MiB is missed.**
 
 ## Not built
 
@@ -57,5 +57,5 @@ Divided by the gateways' time, the nodes' without etcd fell by 2% and 8% for `mi
 
 ## The tail latency
 
-In 12 s of a profile, the fold kept a server thread busy for over 1 ms about twenty times, and never for much more than 2 ms. That is under 0.2% of the time, too little to move a p99.
+In 12 s of a profile, the fold kept a server thread busy for about 1 ms or more some twenty times, and never for much more than 2 ms. That is under 0.2% of the time, too little to move a p99.
 Whether its device writes delay the log's syncs could not be measured, since other loads shared the device and the p99 varied from 17 to 170 ms.
