@@ -2,6 +2,13 @@
 
 Unfinished work, and failures without a test. Delete a line when it is fixed. Bugs with a test are [known issues](../../docs/known-issues.md).
 
+## Dense nodes
+
+- One store [misses its targets](decisions/helper-loops.md#what-is-left) of throughput and CPU time, mostly since each copied block's old locator is looked up to drop it.
+- The [paging of filters and marks](decisions/index-memory.md#what-it-costs) has not been measured at a size at which it occurs by default.
+- A change of the first device, the return of a device, or a damaged page [rebuilds the whole index](decisions/index-through-device-changes.md) while the store serves nothing.
+- `RunInfo::has_keyed_checksums` holds a run's format, and should be renamed.
+
 ## Stripes
 
 - A scrub [restores garbage](../testing/measurements/fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.

@@ -33,19 +33,27 @@ Without helpers, the same jobs run on the store's loop, so a small node has no f
 
 `aged_store_benchmark --round-block-count 262144 --round-count 2`, with 7 M records and mimalloc, on eight cores of a VM whose other cores were overloaded. The second round includes a purge of the index.
 
-| tmpfs | MB/s | µs per block: the store's loop | the process |
+| tmpfs, three alternating runs of two rounds | MB/s | µs per block: the store's loop | the process |
 |---|---|---|---|
-| before | 182, 155 | 21.4, 21.0 | 34, 35 |
-| no helper | 206, 177 | 18.7, 18.0 | 33, 32 |
-| six helpers | 488, 358 | 5.4, 6.4 | 25, 32 |
+| before | 182, 155; 187, 152; 172, 154 | 20.5 to 22.6 | 33 to 36 |
+| no helper | 206, 177; 195, 213; 206, 218 | 14.9 to 19.0 | 27 to 34 |
+| two helpers, one run | 424, 366 | 6.0, 5.7 | 29, 28 |
+| four helpers, one run | 501, 414 | 5.7, 6.0 | 25, 29 |
+| six helpers | 488, 358; 551, 388; 596, 402 | 4.7 to 6.4 | 21 to 32 |
 
-| ext4 on a virtual disk | | | |
+| ext4 on a virtual disk, one run | MB/s | µs per block: the store's loop | the process |
 |---|---|---|---|
 | before | 108, 64 | 27.7, 32.2 | 37, 41 |
 | six helpers | 149, 113 | 6.9, 8.1 | 68, 82 |
 
-**The targets are missed.** The store's loop has under a third of its former work, which would allow 640 to 760 MB/s, but a cycle's steps follow each other and do not all use every helper.
+The changes were not measured one by one. With glibc's allocator, a first version left the loop 8.5 to 10.5 µs: it sorted and located a drop's pages itself, searched the memtables again without prefetching, and searched the commits for locators.
+
+**The targets are missed.** Six helpers give 2.7 times the former throughput, about 450 MB/s over both rounds, and the whole process takes three to four times the 8 µs.
+The store's loop has just over a quarter of its former work, which would allow 640 to 870 MB/s, but a cycle's steps follow each other and do not all use every helper.
 The virtual disk limits the drops to about 80,000 reads per second, and six threads that share its queue doubled the CPU time.
+
+Real nodes were not saturated. `bench/store_cost --store-threads 6 --rate 1500 --disks 30 --fill-size 32M --retention-seconds 15 --retention-count 6` on tmpfs wrote 47 MB/s on six overloaded cores, three times.
+The store's loop took 17.7 to 19.4 µs per written block when aged, [as before](store-threads.md#measurements): so small an index is cached, and the loop's time goes to requests and wake-ups.
 
 ## What is left
 

@@ -46,5 +46,9 @@ The partitions that a node owns first get the memory. Stripe collection asks up 
 
 `StaysWithinItsBoundThroughACycle` keeps a million records within 1.5 bytes each, memtables included. No store of a dense node's size was built.
 
+**Paging is slow in a small store,** which is why the bound is at least 512 MiB. With six helpers and 7 M records, `aged_store_benchmark` wrote 656 and 465 MB/s without a bound. With 0.43 bytes per record for the filters of runs,
+and a few paged mark filters, it wrote 336 and 267 MB/s. With a third of that memory it wrote 91 and 76 MB/s, and marking took 10 of a round's 12 s. A pass then adds about a hundred marks for an open, a read and a write.
+At the least real bound a pass adds about 2,000, and on a dense node millions. One run each; the rate at those sizes is not measured.
+
 **A corrected test.** `FullNodeThatStaysDoesNotBlockNarrowing` failed when the simulator's random draws shifted, and for 11 of 24 other seeds. It limited the device before the store had allocated its reserve file, so a compaction
 of the only pack fitted by luck. The store now gets that file first, and then has no free byte at all. It passes 40 of 40 seeds.
