@@ -73,6 +73,11 @@ struct ClusterConfig {
   Duration max_fold_delay = 10s;
   std::optional<uint64_t> cache_bytes{};  // By default it follows the memory of each node.
   uint64_t max_nbd_connection_count = 16384;
+  // No write waits for a tick, which halves the median latency of writes. It is off because it
+  // takes 9% more CPU time at 700 writes/s per node, and 25% at 2,800 small ones. Turn it on if the
+  // nodes have processors and device flushes to spare; see
+  // journal/log/decisions/ticks-or-latency.md.
+  bool has_low_write_latency = false;
 
   bool is_local() const { return local_base_port != 0; }
   const NodeConfig* find_node(NodeId id) const;

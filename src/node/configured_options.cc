@@ -56,6 +56,7 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const DeviceS
   options.clock.configured_node_count = config.nodes.size();
   options.min_restart_uptime = get_min_restart_uptime();
   options.disk.max_fold_delay = config.max_fold_delay;
+  if (config.has_low_write_latency) options.disk.stream.max_batch_delay = 0s;
   options.nbd.max_connections = config.max_nbd_connection_count;
   options.control.policy = {.default_retention = config.retention,
                             .allow_purge = config.allow_purge};
