@@ -96,8 +96,8 @@ class Attachment : public Session {
   virtual Task<Status> admit(bool is_write, uint64_t payload_size) = 0;
 
   // A connection asks this once for each write with a payload, in order. If it is true, the
-  // connection calls store_payload before admission. Several such calls may overlap; one that fails
-  // returns an empty Buffer, and the write then takes the buffered path.
+  // connection calls store_payload before admission, with zeros up to the disk's block boundaries.
+  // Calls may overlap. One that fails returns an empty Buffer, and the write is then buffered.
   virtual bool should_store_payload(uint64_t /*offset*/, uint32_t /*length*/) { return false; }
   virtual Task<Buffer> store_payload(Buffer /*payload*/) { co_return Buffer(); }
 

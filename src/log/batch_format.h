@@ -62,7 +62,7 @@ struct EntryRecord {
     if (operation != Operation::write) return 0;
     if (compressed_unit_count != 0) return compressed_unit_count * compressed_size_unit;
     if ((flags & reference_flag) == 0) return length;
-    return get_reference_size(length, (flags & locators_flag) != 0);
+    return get_reference_size(get_padded_length(offset, length), (flags & locators_flag) != 0);
   }
 };
 static_assert(sizeof(EntryRecord) == 64 && PlainData<EntryRecord>);

@@ -7,6 +7,12 @@
 
 namespace varve::log {
 
+// The size of the blocks that a range touches. A reference names all of them, and zeros replace the
+// bytes outside the range. Before version 3, the range of a reference is aligned.
+constexpr uint32_t get_padded_length(uint64_t offset, uint32_t length) {
+  return align_up(offset % block_size + length, block_size);
+}
+
 // The size of the payload that names length bytes of blocks that are already in the block store.
 constexpr uint32_t get_reference_size(uint32_t length, bool has_locators = false) {
   return 16 + length / block_size * (has_locators ? 48 : 32);
@@ -33,6 +39,8 @@ struct EntryHeader {
   // The session has disconnected after request_number. Such an entry has no sequence number and no
   // range. Only from version 3 on.
   bool is_detachment = false;
+
+  uint32_t get_padded_length() const { return log::get_padded_length(offset, length); }
 };
 
 // A synchronous entry's client waits for it before it proceeds. An asynchronous entry may wait for

@@ -6,6 +6,7 @@
 #include "base/safety_rule.h"
 #include "nbd/request_validation.h"
 #include "runtime/combinators.h"
+#include "runtime/cross_thread.h"
 #include "runtime/socket_error.h"
 
 namespace varve::nbd {
@@ -51,6 +52,15 @@ uint64_t get_request_cost(const NbdRequestHeader& request) {
 uint64_t get_reply_space_size(const NbdRequestHeader& request) {
   if (get_command(request) == NbdCommand::block_status) return max_extent_count * sizeof(NbdExtent);
   return std::max(get_request_cost(request), min_query_size);
+}
+
+// Returns whole blocks that have payload at offset, and zeros elsewhere.
+Buffer pad_to_blocks(ByteSpan payload, size_t offset) {
+  Buffer blocks = Buffer::allocate(align_up(offset + payload.size(), block_size));
+  std::byte* const payload_end =
+      copy_bytes(payload, std::fill_n(blocks.data(), offset, std::byte{0}));
+  std::fill(payload_end, blocks.end(), std::byte{0});
+  return blocks;
 }
 
 }  // namespace
@@ -416,7 +426,14 @@ void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
 
 Task<> NbdSession::store_payload(QueuedWrite& write) {
   write.reference.reset();
-  write.reference = co_await attachment_.store_payload(write.payload);
+  Buffer blocks = write.payload;
+  if (const size_t offset = write.request.offset % block_size;
+      offset != 0 || blocks.size() % block_size != 0) {
+    blocks = co_await run_in_worker(
+        [payload = write.payload, offset] { return pad_to_blocks(payload, offset); });
+    write.payload = blocks.slice(offset, write.payload.size());
+  }
+  write.reference = co_await attachment_.store_payload(std::move(blocks));
   has_queued_write_.notify_all();
 }
 

@@ -40,7 +40,7 @@ ReferenceHeader get_reference_header(ByteSpan reference) {
 std::span<const Hash> get_reference_hashes(const UnfoldedEntry& entry) {
   static_assert(alignof(Hash) == 1);
   return {reinterpret_cast<const Hash*>(entry.payload.data() + sizeof(ReferenceHeader)),
-          entry.header.length / block_size};
+          entry.get_range().get_block_count()};
 }
 
 void append_unmarked_hashes(const UnfoldedEntry& entry, GcEpoch gc_epoch,

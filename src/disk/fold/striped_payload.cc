@@ -40,9 +40,10 @@ void append_blocks(ByteSpan hashes, ByteSpan locators, std::vector<store::Manife
 }
 
 void append_blocks(const UnfoldedEntry& entry, std::vector<store::ManifestEntry>& blocks) {
-  append_blocks(std::as_bytes(get_reference_hashes(entry)),
-                ByteSpan(entry.payload).subspan(log::get_reference_size(entry.header.length)),
-                blocks);
+  append_blocks(
+      std::as_bytes(get_reference_hashes(entry)),
+      ByteSpan(entry.payload).subspan(log::get_reference_size(entry.header.get_padded_length())),
+      blocks);
 }
 
 std::vector<store::EncodedObject> encode_part(const Buffer& part) {
@@ -119,7 +120,7 @@ Task<Result<Buffer>> write_striped_payload(store::ObjectStore& store, Buffer pay
 
 void collect_stripe_ids(const UnfoldedEntry& entry, std::set<store::StripeId>& ids) {
   std::vector<store::ManifestEntry> blocks;
-  blocks.reserve(entry.header.length / block_size);
+  blocks.reserve(entry.get_range().get_block_count());
   append_blocks(entry, blocks);
   std::optional<store::StripeId> last_id;
   for (const store::ManifestEntry& block : blocks) {

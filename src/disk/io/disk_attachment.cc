@@ -95,7 +95,9 @@ class DiskAttachment final : public ReadingAttachment {
   // cares for throughput should pay.
   bool should_store_payload(uint64_t offset, uint32_t length) override {
     const DiskServerOptions& options = stream_.context.options;
-    if (length < options.min_stored_write_size || (offset | length) % block_size != 0) {
+    if (length < options.min_stored_write_size ||
+        ((offset | length) % block_size != 0 &&
+         !stream_.context.membership.has_version(meta::ClusterVersion::v3))) {
       streamed_bytes_ /= 2;
       return false;
     }
@@ -156,8 +158,9 @@ class DiskAttachment final : public ReadingAttachment {
         .offset = request.offset,
         .length = request.length,
         .has_reference = has_reference,
-        .has_locators =
-            has_reference && request.reference.size() > log::get_reference_size(request.length),
+        .has_locators = has_reference &&
+                        request.reference.size() > log::get_reference_size(log::get_padded_length(
+                                                       request.offset, request.length)),
         .has_floor =
             has_floor_ && stream_.context.membership.has_version(meta::ClusterVersion::v3)};
     last_sequence_ = local_.stream->append_entry(

@@ -20,7 +20,7 @@ struct DiskServerOptions {
   // Writes wait while this many bytes of their stream, or of their disk, are not yet durable.
   uint64_t max_in_flight_bytes = 4 * mebibyte;
   uint64_t max_disk_in_flight_bytes = mebibyte;
-  // Aligned writes of at least min_stored_write_size bypass the log once an attachment has sent
+  // Writes of at least min_stored_write_size bypass the log once an attachment has sent
   // min_streamed_bytes of them and little else (journal/disk/decisions/large-writes.md).
   uint64_t min_stored_write_size = 256 * kibibyte;
   uint64_t min_streamed_bytes = 16 * mebibyte;

@@ -115,13 +115,15 @@ std::vector<Patch> UnfoldedEntries::get_patches(ByteRange range) {
     const UnfoldedEntry& entry = get_entry(patch.sequence);
     if (patch.is_zero) continue;
     if (patch.has_hashes) {
-      const uint32_t skipped_bytes = patch.range.begin - entry.header.offset;
+      const uint32_t skipped_bytes =
+          (patch.range.get_first_block() - entry.get_range().get_first_block()) * block_size;
       patch.bytes = entry.payload.slice(log::get_reference_size(skipped_bytes),
                                         patch.range.get_block_count() * sizeof(Hash));
       if (!entry.header.has_locators) continue;
-      patch.locators = entry.payload.slice(log::get_reference_size(entry.header.length) +
-                                               skipped_bytes / block_size * sizeof(PackedLocator),
-                                           patch.range.get_block_count() * sizeof(PackedLocator));
+      patch.locators =
+          entry.payload.slice(log::get_reference_size(entry.header.get_padded_length()) +
+                                  skipped_bytes / block_size * sizeof(PackedLocator),
+                              patch.range.get_block_count() * sizeof(PackedLocator));
     } else {
       patch.bytes = reader.copy_range(entry, patch.range);
     }

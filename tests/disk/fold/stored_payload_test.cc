@@ -1,4 +1,4 @@
-#include "disk/disk_cluster.h"
+#include "disk/nbd_disk_cluster.h"
 
 namespace varve::disk {
 namespace {
@@ -37,6 +37,36 @@ TEST(StoredPayloadTest, LogsOnlyHashesAndMergesWithLaterPartialWrites) {
   EXPECT_OK(cluster.check_contents(1, "a", expected));
   EXPECT_OK(cluster.check_contents(2, "a@1", text));
   EXPECT_OK(cluster.check_contents(2, "a@2", expected));
+}
+
+TEST(StoredPayloadTest, LargeUnalignedWriteBypassesTheLog) {
+  NbdDiskCluster cluster(/*is_shared=*/false);
+  ASSERT_OK(cluster.create_disk("large", 2 * mebibyte));
+  const auto client = cluster.connect_stock(NbdDiskCluster::owner_address, "large").value();
+  std::string expected(mebibyte + 2 * block_size, 'a');
+  ASSERT_OK(cluster.write(*client, expected));
+  ASSERT_OK(cluster.fold_disk("large"));
+  std::string bytes;
+  for (int number = 0; bytes.size() < mebibyte; ++number) bytes += std::to_string(number);
+  bytes.resize(mebibyte + 1024);
+  ASSERT_OK(cluster.run(client->write(3584, Buffer::copy_from(to_bytes(bytes)))));
+  expected.replace(3584, bytes.size(), bytes);
+  EXPECT_LT(
+      cluster.run(cluster.get_node(0).call(cluster.get_service(0).get_status())).unfolded_bytes,
+      mebibyte / 8);
+  EXPECT_TRUE(cluster.read(*client, expected.size()).value() == expected);
+  cluster.get_host(0).kill();
+  EXPECT_OK(cluster.check_contents(1, "large", expected));
+  EXPECT_OK(cluster.check_contents(1, "large@2", expected));
+}
+
+// A successor of the former release would take the reference for one of fewer blocks.
+TEST(StoredPayloadTest, UnalignedWriteTakesTheLogBeforeVersion3) {
+  NbdDiskCluster cluster(/*is_shared=*/false, meta::ClusterVersion::v2);
+  exports::Attachment& attachment = cluster.attach(0, "a").value().get_attachment();
+  cluster.run_for(1s);
+  EXPECT_TRUE(attachment.should_store_payload(0, mebibyte));
+  EXPECT_FALSE(attachment.should_store_payload(512, mebibyte));
 }
 
 // The rate limit precedes the buffering of a payload, so it need not force one into the log.

@@ -159,6 +159,38 @@ TEST(StripedPayloadTest, ZerosRepeatedBlocksAndPartialWritesSurviveATakeover) {
   EXPECT_OK(cluster.check_contents(1, "b", std::string(text_size, '\0')));
 }
 
+// The second write shares a block with the first, and the last block of its stripe is all zeros.
+TEST(StripedPayloadTest, UnalignedWritesKeepTheBytesAroundThem) {
+  StripedPayloadScenario cluster;
+  ASSERT_OK(cluster.write_striped(cluster.client, cluster.text));
+  ASSERT_OK(cluster.fold_disk("a"));
+  std::vector<std::string> states{cluster.text};
+  const std::string first = create_text(2).substr(0, 70 * block_size + 100);
+  const std::string second = create_text(3).substr(0, 9000) + std::string(5000, '\0');
+  for (uint64_t offset = 3584; const std::string& text : {first, second}) {
+    std::string blocks = std::string(offset % block_size, '\0') + text;
+    blocks.resize(align_up(blocks.size(), block_size));
+    const Buffer reference = cluster.store_text(cluster.client, blocks);
+    ASSERT_EQ(reference.size(), log::get_reference_size(blocks.size(), /*has_locators=*/true));
+    ASSERT_OK(cluster.run(
+        cluster.submit_and_wait(cluster.client, {.offset = offset,
+                                                 .length = static_cast<uint32_t>(text.size()),
+                                                 .payload = to_bytes(text),
+                                                 .reference = reference})));
+    states.push_back(std::string(states.back()).replace(offset, text.size(), text));
+    offset += text.size();
+  }
+  for (const uint32_t offset : {0U, 3600U, 4096U, 290'000U, 300'000U}) {
+    EXPECT_EQ(cluster.read_text(cluster.client, offset, 6000).value(),
+              states.back().substr(offset, 6000));
+  }
+  ASSERT_OK(cluster.collect_twice());
+  cluster.get_host(0).kill();
+  EXPECT_OK(cluster.check_contents(1, "a", states.back()));
+  for (size_t index = 0; index < states.size(); ++index)
+    EXPECT_OK(cluster.check_contents(1, fmt::format("a@{}", index + 1), states[index]));
+}
+
 // Each node receives the same bytes for a duplicate as for new data, so the latency reveals
 // nothing.
 TEST(StripedPayloadTest, DuplicateIsWrittenInFullAndItsFoldDiscardsIt) {
