@@ -63,6 +63,7 @@ Generated by `scripts/index-journal`.
 | [A held disk serves its former state after the restore has committed](bugs/held-disk-serves-former-state.md) | 2027-01-10 | fixed |
 | [A long log or export failed after a collection or a crash](bugs/history-read-loses-its-state.md) | 2027-01-09 | fixed |
 | [The health was `ok` after a check of three losses that a stopped node had made inconclusive](bugs/inconclusive-check-is-forgotten.md) | 2027-01-09 | fixed |
+| [A large unaligned write delays the other disks of its stream](bugs/large-unaligned-write-delays-stream.md) | 2027-01-10 | fixed |
 | [A gateway restarted the reads of a rate-limited past state](bugs/limited-past-state-restarts.md) | 2027-01-09 | fixed |
 | [A lost block of an unfolded write blocked folds and collection](bugs/lost-reference-blocks-folds.md) | 2027-01-09 | fixed |
 | [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | fixed |

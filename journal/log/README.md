@@ -12,9 +12,11 @@ Generated by `scripts/index-journal`.
 | [The acknowledgement path: ticks, one thread and compression](decisions/acknowledgement-path.md) | 2027-01-08 | current |
 | [Coding the log's large batches](decisions/coded-log.md) | 2027-01-09 | current |
 | [Confirming reads with other traffic](decisions/confirming-reads.md) | 2027-01-10 | current |
+| [Appends without coroutines](decisions/direct-appends.md) | 2027-01-10 | current |
 | [Keyed checksums](decisions/keyed-checksums.md) | 2027-01-08 | current |
 | [The replicated log](decisions/log.md) | 2027-01-08 | current |
 | [A takeover does not wait for the lease](decisions/no-wait-for-the-lease.md) | 2027-01-10 | current |
+| [Ticks or latency, and what makes the p99 of `mixed`](decisions/ticks-or-latency.md) | 2027-01-10 | current |
 
 ## Measurements
 
