@@ -20,7 +20,7 @@ CPU time is that of the nodes, and includes their idle cost, which is large at t
 | `StorePeers`, with its hedge tasks | 1.8% | 1.4% | 0.8% |
 | LZ4 | 0.5% | 2.0% | 14% |
 
-The plan was a second, lean path for one block, without fetch records, hedge tasks or nested coroutines. **It was not built:** all that it could remove is 5% of a read, and some of the 3.6% for allocation.
+The plan was a second, lean path for one block, without fetch records, hedge tasks or nested coroutines. **It was not built** [until later](direct-fetches.md): all that it could remove is 5% of a read, and some of the 3.6% for allocation.
 One remote look-up is two sends and two wake-ups, and often a device read.
 
 ## Options for removing look-ups
