@@ -44,18 +44,20 @@ def check_concurrent_reads(clients, contents, ranges):
         assert dict(client.receive_reply() for _ in ranges) == expected_replies
 
 
+# Only the smaller write is a payload of the log. A fetch per offset would take twice MEMORY_CAP.
+@pytest.mark.parametrize("write_size, stride", [(MAX_PAYLOAD_SIZE, 65536), (MEBIBYTE - 4096, 1024)])
 @pytest.mark.parametrize("is_split", [False, True])
-def test_reads_after_a_move_fetch_a_large_write_once(start_cluster, is_split):
+def test_reads_after_a_move_fetch_a_large_write_once(start_cluster, is_split, write_size, stride):
     cluster = start_cluster(thread_count=1)
     wait_until(lambda: cluster.get_status()["cluster_version"] >= 2, "the cluster had version 2")
     cluster.create_disk("disk", DISK_SIZE)
-    contents = bytearray(1) + random.Random(1).randbytes(MAX_PAYLOAD_SIZE)
-    offsets = range(4096, MAX_PAYLOAD_SIZE, 65536)
+    contents = bytearray(1) + random.Random(1).randbytes(write_size)
+    offsets = range(4096, write_size - 4096, stride)
     with NbdClient(cluster.nodes[1].address, "disk") as client:
         client.write(1, contents[1:])
         write_bytes(client, contents, offsets if is_split else [])
     with cap_memory(cluster.nodes.values()), NbdClient(cluster.nodes[2].address, "disk") as client:
-        ranges = [(0, MAX_PAYLOAD_SIZE)] if is_split else [(offset, 4096) for offset in offsets]
+        ranges = [(0, write_size)] if is_split else [(offset, 4096) for offset in offsets]
         check_concurrent_reads([client], contents, ranges)
 
 
