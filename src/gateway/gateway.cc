@@ -173,12 +173,14 @@ Task<Status> Gateway::handle_export_option(nbd::NbdOption option, std::string ex
 }
 
 Task<Status> Gateway::close_connections(std::string export_name) {
-  const bool has_vhost_guest = vhost_server_ && co_await vhost_server_->refresh_sizes(export_name);
+  Result<bool> has_vhost_guest = false;
+  if (vhost_server_) has_vhost_guest = co_await vhost_server_->refresh_sizes(export_name);
+  VARVE_CO_RETURN_IF_ERROR(has_vhost_guest.status());
   IntrusiveList<OpenSession> closing_sessions;
   sessions_.remove_and_dispose_if(
       [&](const OpenSession& entry) { return entry.export_name == export_name; },
       [&](OpenSession* entry) { closing_sessions.push_back(*entry); });
-  if (closing_sessions.empty() && !has_vhost_guest) {
+  if (closing_sessions.empty() && !*has_vhost_guest) {
     co_return make_error(StatusCode::kNotFound, "no client of this gateway has '{}' open",
                          export_name);
   }

@@ -81,6 +81,13 @@ bool VhostFrontEnd::is_client_connected() const {
 }
 
 Future<Status> VhostFrontEnd::refresh_size() {
+  if (!device_.can_announce_size()) {
+    const Future<Status> refusal;
+    refusal.set_value(
+        absl::FailedPreconditionError("the hypervisor has opened no vhost-user channel for a new "
+                                      "size; migrate or restart the VM"));
+    return refusal;
+  }
   return attachment_ != nullptr ? attachment_->replace_connection() : exports::make_ready_future();
 }
 

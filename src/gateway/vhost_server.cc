@@ -43,13 +43,14 @@ Status VhostServer::remove_socket(std::string_view export_name) {
   return {};
 }
 
-Task<bool> VhostServer::refresh_sizes(std::string disk_name) {
+Task<Result<bool>> VhostServer::refresh_sizes(std::string disk_name) {
   std::vector<Future<Status>> results;
   for (const auto& [path, endpoint] : endpoints_) {
     if (endpoint.name.disk_name == disk_name && endpoint.front_end != nullptr)
       results.push_back(endpoint.front_end->refresh_size());
   }
-  for (const Future<Status>& result : results) (co_await result.wait_for_value()).IgnoreError();
+  for (const Future<Status>& result : results)
+    VARVE_CO_RETURN_IF_ERROR(co_await result.wait_for_value());
   co_return !results.empty();
 }
 

@@ -16,7 +16,7 @@ class VhostServer {
   Task<Status> add_socket(std::string export_name);
   Status remove_socket(std::string_view export_name);
   // Returns whether any guest has that disk.
-  Task<bool> refresh_sizes(std::string disk_name);
+  Task<Result<bool>> refresh_sizes(std::string disk_name);
 
  private:
   struct Endpoint {

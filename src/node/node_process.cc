@@ -358,8 +358,7 @@ class NodeProcess {
     for (const std::string& endpoint : config_.etcd_endpoints) {
       meta::EtcdOptions options = make_etcd_options({endpoint}, recovery_count_);
       options.uses_local_reads = true;
-      VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint],
-                             connect_to_etcd(std::move(options)));
+      VARVE_ASSIGN_OR_RETURN(environment.etcd_member_factories[endpoint], connect_to_etcd(options));
     }
     if (node_.has_role("store")) {
       VARVE_ASSIGN_OR_RETURN(environment.store_runtime, start_loop("varve-store"));

@@ -70,10 +70,8 @@ Task<Status> Device::run() {
     const MessageHeader header = message.header;
     VARVE_CO_ASSIGN_OR_RETURN(std::optional<Reply> reply,
                               co_await handle_message(std::move(message)));
-    if (!reply && (header.flags & needs_reply_flag) != 0 &&
-        (protocol_features_ & protocol_feature_acknowledgements) != 0) {
-      reply = {serialize_payload(uint64_t{0})};
-    }
+    // QEMU 7.2 can reconnect without negotiating the acknowledgements again.
+    if (!reply && (header.flags & needs_reply_flag) != 0) reply = {serialize_payload(uint64_t{0})};
     if (!reply) continue;
     VARVE_CO_RETURN_IF_ERROR(send_message(*socket_, {header.type, version_flags | reply_flag},
                                           to_bytes(reply->payload), reply->descriptors));
@@ -104,10 +102,6 @@ Device::Response Device::handle_immediate_message(const Message& message) {
       VARVE_ASSIGN_OR_RETURN(const auto features, parse_payload<uint64_t>(message));
       return omit_reply(set_features(features));
     }
-    case MessageType::set_protocol_features: {
-      VARVE_ASSIGN_OR_RETURN(protocol_features_, parse_payload<uint64_t>(message));
-      return std::nullopt;
-    }
     case MessageType::set_back_end_channel: {
       VARVE_ASSIGN_OR_RETURN(back_end_channel_, get_nonblocking_descriptor(message));
       return std::nullopt;
@@ -129,9 +123,11 @@ Device::Response Device::handle_immediate_message(const Message& message) {
       return get_inflight_file(message);
     case MessageType::set_inflight_file:
       return omit_reply(set_inflight_file(message));
-    // The base follows from the used ring and the inflight region. No setting is writable.
+    // The base follows from the used ring and the inflight region. No setting is writable, and
+    // each protocol feature takes effect by its own messages.
     case MessageType::set_queue_base:
     case MessageType::set_config:
+    case MessageType::set_protocol_features:
     case MessageType::set_owner:
     case MessageType::reset_owner:
       return std::nullopt;

@@ -33,6 +33,7 @@ class Device {
   // Both are valid until Disk::close_disk.
   RequestTable& get_requests() { return *requests_; }
   MutableByteSpan get_disk_state() const { return region_.get_contents().disk_state; }
+  bool can_announce_size() const { return back_end_channel_ != nullptr; }
   // Tells the guest if the disk has grown.
   void set_disk_size(uint64_t size_bytes);
 
@@ -73,7 +74,6 @@ class Device {
   const std::string name_;
   Disk& disk_;
   uint64_t features_ = 0;
-  uint64_t protocol_features_ = 0;
   uint64_t disk_size_bytes_ = 0;
   SharedDescriptor back_end_channel_;
   std::shared_ptr<const GuestMemory> memory_ = std::make_shared<GuestMemory>();

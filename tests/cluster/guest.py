@@ -83,6 +83,7 @@ def list_nbd_arguments(gateway_path, export_name):
 def list_vhost_arguments(socket_path):
     return ["-smp", "2", "-object", "memory-backend-memfd,id=memory,size=256M,share=on",
             "-machine", "memory-backend=memory",
+            "-qmp", f"unix:{socket_path}.qmp,server=on,wait=off",
             "-chardev", f"socket,id=root,path={socket_path},reconnect=1",
             "-device", "vhost-user-blk-pci,chardev=root"]
 

@@ -1,5 +1,7 @@
 """The gateway serves named attachments by vhost-user-blk."""
 
+import contextlib
+import json
 import os
 import random
 import select
@@ -10,7 +12,7 @@ import time
 import pytest
 
 from guest import Guest, GuestFiles
-from local_cluster import MEBIBYTE, TIMEOUT, run_program, wait_until
+from local_cluster import MEBIBYTE, TIMEOUT, connect_socket, run_program, wait_until
 from nbd_client import read_export
 from test_gateway_restart import restart_gateway
 from test_guest import HASH_FILES, WRITE_FILES
@@ -45,6 +47,14 @@ def reconnect(client):
         return True
 
     wait_until(try_reconnect, "the gateway had accepted the hypervisor")
+
+
+def run_monitor_command(socket_path, name):
+    with connect_socket(f"{socket_path}.qmp") as monitor, monitor.makefile("rw") as stream:
+        for command in ("qmp_capabilities", name):
+            print(json.dumps({"execute": command}), file=stream, flush=True)
+            assert next(line for line in stream if line.startswith(('{"return"', '{"error"'))
+                        ).startswith('{"return"')
 
 
 def test_every_command_and_its_errors(cluster, gateway_path):
@@ -235,13 +245,44 @@ def test_commands_manage_sockets(cluster, gateway_path):
     cluster.run("disk", "detach", name)  # The closed connection has left no writer.
 
 
-def test_guest_outlasts_crashes_and_sees_its_disk_grow(cluster):
+@contextlib.contextmanager
+def boot_guest(cluster):
+    """Yields the guest, and the sockets of its gateway and of its disk."""
     files = GuestFiles(cluster.scratch_directory)
     cluster.run("image", "import", files.root_image_path, "golden")
     cluster.run("disk", "create", "vm", "--from", "golden")
     gateway_path = cluster.start_gateway()
-    with Guest(files, add_socket(cluster, gateway_path)[1]) as guest:
+    _, path = add_socket(cluster, gateway_path)
+    with Guest(files, path) as guest:
         guest.finish_command()
+        yield guest, gateway_path, path
+
+
+def test_guest_resumes_after_a_restart_during_its_pause(cluster):
+    with boot_guest(cluster) as (guest, gateway_path, path):
+        run_monitor_command(path, "stop")
+        restart_gateway(cluster, gateway_path)
+        time.sleep(8)  # QEMU reconnects every second, and does not show it.
+        run_monitor_command(path, "cont")
+        guest.run_command("echo data > /file; sync")
+        guest.shut_down()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KI-84")
+def test_guest_that_is_resumed_while_its_gateway_is_down_continues(cluster):
+    with boot_guest(cluster) as (guest, gateway_path, path):
+        run_monitor_command(path, "stop")
+        cluster.gateways[gateway_path].kill()
+        sequence = cluster.get_disk_info("vm")["last_sequence"]
+        run_monitor_command(path, "cont")
+        restart_gateway(cluster, gateway_path)
+        guest.start_command("echo data > /file; sync")
+        wait_until(lambda: cluster.get_disk_info("vm")["last_sequence"] > sequence,
+                   "the guest had written", timeout=15)
+
+
+def test_guest_outlasts_crashes_and_sees_its_disk_grow(cluster):
+    with boot_guest(cluster) as (guest, gateway_path, _):
         guest.run_command("mkdir /sys; mount -t sysfs sysfs /sys")
         assert guest.run_command("ls -1 /sys/block/vda/mq | cat") == ["0", "1"]
         guest.start_command(WRITE_FILES)

@@ -21,6 +21,10 @@ The rest of the gateway is near its floor: 69% of its time is the kernel's, for 
 
 QEMU 7.2 starts the queues before it sets the dirty log, and discards that log when it stops the device. So the device forgets the log with its last queue, and takes no request while logging is on without one.
 
+An independent tester found that the first version **hung QEMU for good** if the gateway restarted while the VM was paused, or was the destination of a migration. QEMU 7.2 removes its event handler when the connection of a stopped device ends
+(its commit 6eaf0e6, of May 2024, fixes that). It reconnects, skips the negotiation, and awaits an acknowledgement that the gateway had not agreed to. The gateway now always acknowledges, which cures the hang but not the rest (KI-84).
+Closing such a connection, so that QEMU would start afresh, failed: the handler never returns.
+
 ## Cost
 
 One disk of a plaintext five-node cluster, on eight reserved cores of a busy VM. The driver of the tests alternated with `qemu-img bench` over NBD, three runs each, on 16 MiB. Cells are µs of CPU time per request, in the order of the runs.
