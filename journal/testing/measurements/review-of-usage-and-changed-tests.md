@@ -45,6 +45,7 @@ These checks found nothing:
 - `SlowFoldTest` loses only the owner's commits, which are the ones that it counts. Its expected failures, and those of `SlowStoreTest` and `AttachmentLifetimeTest`, pass with the same scenarios.
 - The paused keeper's test is new since b2a8427. Its added wait precedes the connection under test, and changes no assertion.
 - The other device tests follow the new behaviour, and assert more. The tests of the log's location moved to `DeviceRegistryTest`, and those of a skipped disk's copy to `EntryCopyTest`, at version 2.
+- `test_reads_after_a_move_fetch_a_large_write_once` keeps its case, and adds one whose write still takes the log.
 - `AllocationWalkTest` follows the larger threshold for holes. The remaining changes follow interfaces, or add cases.
 
 ## The waits that the scheduled run allows
@@ -70,4 +71,5 @@ Of the new network faults, 37 to 44% have at most 5 s outside these waits, and s
 ## The data path
 
 Reading found no way to lose data or to return wrong bytes in the appends without coroutines, the confirmation of reads, known hashes, unaligned stored writes, stored entries, recompression, merged commits, paged marks or the sweep.
-The index's runs and their recovery, most of the read path, vhost-user and the backup were not read. Shards had not landed, and the unaligned stored writes came after the binary that ran.
+The read path and the index's recovery were read in part, and vhost-user and the backup not at all. Shards had not landed.
+With d5ea138, unaligned writes of up to 3 MiB read back right through two takeovers, also in ten past states.
