@@ -18,3 +18,9 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [First runs of backup and restore](measurements/first-runs.md) | 2027-01-10 | recorded |
 | [Rates of backup and restore](measurements/rates.md) | 2027-01-10 | recorded |
+
+## Bugs
+
+| entry | date | status |
+|---|---|---|
+| [The backup reported successes that it did not have](bugs/false-successes.md) | 2027-01-10 | fixed |

@@ -20,3 +20,6 @@ A row without a rule continues the one above it.
 | A clone commits its image's layers only while the image's point has them. | `backup.image_base_is_still_committed` | `backup`: `AnImageThatExpiresDuringTheUploadIsNoBase` | [shards-and-clones](decisions/shards-and-clones.md) |
 | A standby with an earlier copy of a clone applies the image's layers. | `backup.standby_applies_image_layers` | `backup`: `AStandbyWithAnEarlierCopyAppliesTheImagesLayers` | [shards-and-clones](decisions/shards-and-clones.md) |
 | A shard drops a live disk only once another has a newer point. | `backup.moving_disk_keeps_its_point` | `backup`: `ADiskThatChangesItsShardIsInTheBackupThroughout` | [shards-and-clones](decisions/shards-and-clones.md) |
+| A round folds the acknowledged writes first, or fails. | `backup.point_has_acknowledged_writes` | `backup`: `ARoundSavesUnfoldedWrites` | [false-successes](bugs/false-successes.md) |
+| A repeated restore refuses a disk that has changed. | `backup.restore_refuses_changed_disk` | `backup`: `ARepeatedRestoreRefusesAChangedDiskAndFinishesTheOthers` | [false-successes](bugs/false-successes.md) |
+| A sealed disk keeps its point until its successor has one. | `backup.sealed_disk_keeps_its_point` | `backup`: `ASealedDiskKeepsItsPointUntilItsSuccessorHasOne` | [false-successes](bugs/false-successes.md) |

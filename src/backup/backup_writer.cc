@@ -4,6 +4,7 @@
 
 #include "backup/shards.h"
 #include "base/parse.h"
+#include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "runtime/combinators.h"
 #include "runtime/runtime.h"
@@ -21,6 +22,10 @@ bool has_same_state(const format::Point& point, const std::optional<format::Poin
   return base && are_equal(point.disk(), base->disk()) && point.sequence() == base->sequence() &&
          point.entry_time_ns() == base->entry_time_ns() &&
          point.compacted_index_number() == base->compacted_index_number();
+}
+
+bool may_lack_unfolded_writes(const SourceDisk& disk) {
+  return disk.may_have_unfolded_writes && is_rule_enforced("backup.point_has_acknowledged_writes");
 }
 
 std::shared_ptr<const PackSet> list_sparse_packs(const format::Index& index) {
@@ -90,7 +95,7 @@ Task<Status> BackupWriter::run_round(bool waits_for_all) {
       runtime.get_monotonic_time() + Duration(state_.header.settings().interval_ns()) / 2;
   const WallTime catalog_time = runtime.get_wall_time();
   VARVE_CO_ASSIGN_OR_RETURN(SourceCatalog catalog, co_await source_.read_catalog());
-  co_await find_moving_disks(select_shard_disks(catalog, state_.header.settings()));
+  co_await select_disks(catalog);
   update_progress(catalog, catalog_time);
   // A disk whose upload has outlasted the last round can then begin its next one in this round.
   Status status = remove_ended_uploads();
@@ -133,19 +138,51 @@ Task<Status> BackupWriter::wait_for_uploads(std::optional<MonotonicTime> deadlin
   co_return Status();
 }
 
-Task<> BackupWriter::find_moving_disks(std::map<uint64_t, uint32_t> other_shards) {
+std::map<uint64_t, std::optional<format::Disk>> BackupWriter::find_successors(
+    const SourceCatalog& catalog) const {
+  std::map<uint64_t, std::optional<format::Disk>> successors;
+  if (!is_rule_enforced("backup.sealed_disk_keeps_its_point")) return successors;
+  for (const uint64_t disk_id : catalog.sealed_disk_ids) {
+    if (state_.points.contains(disk_id)) successors[disk_id] = std::nullopt;
+  }
+  for (const SourceDisk& disk : catalog.disks) {
+    const auto point = state_.points.find(disk.predecessor_id);
+    if (point != state_.points.end() &&
+        get_project_name(point->second.disk().name()) == get_project_name(disk.disk.name()))
+      successors[disk.predecessor_id] = disk.disk;
+  }
+  return successors;
+}
+
+Task<> BackupWriter::select_disks(SourceCatalog& catalog) {
+  const format::Settings& settings = state_.header.settings();
+  const auto successors = find_successors(catalog);
+  const auto other_shards = select_shard_disks(catalog, settings);
+  auto former_states = std::exchange(work_->other_states, {});
+  const auto read_shard_state = [&](uint32_t shard_index) -> Task<const BackupState*> {
+    if (shard_index == settings.shard_index()) co_return &state_;
+    const auto [entry, is_new] = work_->other_states.try_emplace(shard_index);
+    if (is_new) {
+      entry->second = std::move(former_states[shard_index]);
+      // The writer of that shard reports its errors.
+      (co_await shards_.at(shard_index)->update_state(entry->second)).IgnoreError();
+    }
+    co_return &entry->second;
+  };
+  work_->sealed_disk_ids.clear();
+  for (const auto& [disk_id, successor] : successors) {
+    if (successor) {
+      const BackupState* other =
+          co_await read_shard_state(get_shard_index(*successor, get_shard_count(settings)));
+      if (other->points.contains(successor->id())) continue;
+    }
+    work_->sealed_disk_ids.insert(disk_id);
+  }
   work_->moving_disk_ids.clear();
   if (!is_rule_enforced("backup.moving_disk_keeps_its_point")) co_return;
-  auto former_states = std::exchange(work_->other_states, {});
   for (const auto& [disk_id, shard_index] : other_shards) {
     if (!state_.points.contains(disk_id)) continue;
-    const auto [entry, is_new] = work_->other_states.try_emplace(shard_index);
-    BackupState& other = entry->second;
-    if (is_new) {
-      other = std::move(former_states[shard_index]);
-      // The writer of that shard reports its errors.
-      (co_await shards_.at(shard_index)->update_state(other)).IgnoreError();
-    }
+    const BackupState& other = *co_await read_shard_state(shard_index);
     // A restore selects the states of all shards by one time, although the writers' clocks differ.
     const auto point = other.points.find(disk_id);
     if (point == other.points.end() || !is_newer_point(point->second, state_.points.at(disk_id)) ||
@@ -184,7 +221,7 @@ void BackupWriter::update_progress(const SourceCatalog& catalog, WallTime catalo
     const uint64_t id = disk.disk.id();
     DiskProgress& progress = work_->progress[id] =
         former_progress.try_emplace(id, DiskProgress{.saved_time = former_time}).first->second;
-    if (!has_changed(disk)) progress.saved_time = catalog_time;
+    if (!has_changed(disk) && !may_lack_unfolded_writes(disk)) progress.saved_time = catalog_time;
   }
   catalog_time_ = catalog_time;
 }
@@ -197,7 +234,7 @@ std::vector<std::vector<SourceDisk>> BackupWriter::begin_uploads(
   }
   const auto is_busy = [&](const SourceDisk& disk) { return busy_ids.contains(disk.disk.id()); };
   const auto needs_point = [&](const SourceDisk& disk) {
-    return has_changed(disk) || needs_compaction(disk.disk.id());
+    return has_changed(disk) || may_lack_unfolded_writes(disk) || needs_compaction(disk.disk.id());
   };
   std::erase_if(units, [&](const std::vector<SourceDisk>& disks) {
     return std::ranges::any_of(disks, is_busy) || std::ranges::none_of(disks, needs_point);
@@ -227,6 +264,31 @@ Task<> BackupWriter::run_upload(Upload& upload) {
   has_task_ended_.notify_all();
 }
 
+Task<Result<bool>> BackupWriter::fold_new_writes(Upload& upload) {
+  bool needs_cut = std::ranges::any_of(upload.disks, [&](const SourceDisk& disk) {
+    return has_changed(disk) || needs_compaction(disk.disk.id());
+  });
+  const bool is_retry = work_->progress.at(upload.disks.front().disk.id()).has_failed_fold;
+  Semaphore& fold_slots = is_retry ? work_->fold_retry_slots : work_->fold_slots;
+  std::vector<std::pair<format::Disk, uint64_t>> last_sequences;
+  for (const SourceDisk& disk : upload.disks) {
+    if (!may_lack_unfolded_writes(disk)) continue;
+    // These reads do not queue behind the folds, so one fold of a stream serves most of its disks.
+    const Semaphore::Permit slot = co_await work_->cut_slots.acquire();
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t sequence,
+                              co_await source_.read_last_sequence(disk.disk));
+    const auto point = state_.points.find(disk.disk.id());
+    if (point == state_.points.end() || point->second.sequence() != sequence || needs_cut)
+      last_sequences.emplace_back(disk.disk, sequence);
+  }
+  for (const auto& [disk, sequence] : last_sequences) {
+    const Semaphore::Permit slot = co_await fold_slots.acquire();
+    upload.fold_status = co_await source_.fold_writes(disk, sequence);
+    if (!upload.fold_status.ok()) break;  // The folded state is still saved.
+  }
+  co_return needs_cut || !last_sequences.empty();
+}
+
 Task<Status> BackupWriter::upload_cut(Upload& upload) {
   std::vector<format::Disk> disks;
   std::vector<PointRequest> requests;
@@ -252,6 +314,8 @@ Task<Status> BackupWriter::upload_cut(Upload& upload) {
     }
     upload.bases.push_back(request.base);
   }
+  VARVE_CO_ASSIGN_OR_RETURN(const bool needs_cut, co_await fold_new_writes(upload));
+  if (!needs_cut) co_return Status();
   {
     const Semaphore::Permit slot = co_await work_->cut_slots.acquire();
     VARVE_CO_ASSIGN_OR_RETURN(const auto sequences, co_await source_.select_cut(disks));
@@ -312,8 +376,19 @@ Task<> BackupWriter::run_deletion(uint64_t first_number) {
 
 void BackupWriter::record_progress(const Upload& upload) {
   for (const SourceDisk& disk : upload.disks) {
-    if (const auto entry = work_->progress.find(disk.disk.id()); entry != work_->progress.end())
-      entry->second = {disk.state_token, upload.catalog_time};
+    const auto entry = work_->progress.find(disk.disk.id());
+    if (entry == work_->progress.end()) continue;
+    WallTime saved_time = upload.catalog_time;
+    if (!upload.fold_status.ok()) {
+      const auto point = state_.points.find(disk.disk.id());
+      if (point == state_.points.end()) continue;
+      // Without an earlier upload, saved_time is that of a manifest, which may be another disk's.
+      saved_time = entry->second.saved_token.empty() ? make_time(point->second.entry_time_ns())
+                                                     : entry->second.saved_time;
+    }
+    entry->second = {.saved_token = disk.state_token,
+                     .saved_time = saved_time,
+                     .has_failed_fold = !upload.fold_status.ok()};
   }
 }
 
@@ -334,22 +409,26 @@ bool BackupWriter::has_committed_bases(const Upload& upload) const {
 
 Status BackupWriter::remove_ended_uploads() {
   Status first_error;
+  const auto add_error = [&](const Upload& upload, std::string_view prefix, const Status& cause) {
+    const format::Disk& disk = upload.disks.front().disk;
+    const bool is_group = !disk.group_name().empty();
+    const Status error =
+        make_error(cause.code(), "cannot save {}{} '{}': {}", prefix, is_group ? "group" : "disk",
+                   is_group ? disk.group_name() : disk.name(), cause);
+    if (!first_error.ok()) spdlog::error("{}", error);
+    first_error.Update(error);
+  };
   work_->uploads.remove_if([&](const Upload& upload) {
     if (!upload.status) return false;
     if (!has_committed_bases(upload)) return true;
     if (upload.status->ok()) {
+      if (!upload.fold_status.ok()) add_error(upload, "the last writes of ", upload.fold_status);
       if (upload.points.empty()) record_progress(upload);
       return upload.points.empty();
     }
     for (const SourceDisk& member : upload.disks)
       work_->progress.at(member.disk.id()).has_failed = true;
-    const format::Disk& disk = upload.disks.front().disk;
-    const bool is_group = !disk.group_name().empty();
-    const Status error =
-        make_error(upload.status->code(), "cannot save {} '{}': {}", is_group ? "group" : "disk",
-                   is_group ? disk.group_name() : disk.name(), *upload.status);
-    if (!first_error.ok()) spdlog::error("{}", error);
-    first_error.Update(error);
+    add_error(upload, "", *upload.status);
     return true;
   });
   return first_error;
@@ -372,7 +451,13 @@ Task<Status> BackupWriter::commit_changes(const SourceCatalog& catalog) {
   }
   for (const PackId& pack : packs) *manifest.add_packs() = work_->packs.get_entry(pack);
   for (const auto& [disk_id, point] : state_.points) {
-    if (!work_->progress.contains(disk_id) && !work_->moving_disk_ids.contains(disk_id))
+    if (work_->progress.contains(disk_id) || work_->moving_disk_ids.contains(disk_id)) continue;
+    // A new disk with the name of a sealed one replaces it too.
+    const auto has_same_name = [&](const format::Point& other) {
+      return other.disk().name() == point.disk().name();
+    };
+    if (!work_->sealed_disk_ids.contains(disk_id) ||
+        std::ranges::any_of(manifest.points(), has_same_name))
       manifest.add_removed_disk_ids(disk_id);
   }
   if (!are_equal(catalog.project_list, state_.project_list))

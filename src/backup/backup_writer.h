@@ -28,7 +28,7 @@ class BackupWriter {
   const BackupState& get_state() const { return state_; }
   // True if no later round can succeed: after a promotion, or for another cluster.
   bool has_ended() const;
-  // Everything that the source's catalog had at this time is committed.
+  // Every write that was acknowledged before this time is committed.
   WallTime get_saved_time() const;
 
  private:
@@ -41,12 +41,14 @@ class BackupWriter {
     std::vector<format::Point> points;               // Empty if nothing has changed.
     PackSet used_packs;
     std::optional<Status> status;
+    Status fold_status;           // Unless it is OK, points lack acknowledged writes.
     bool is_in_manifest = false;  // In Work::pending_manifest.
   };
   struct DiskProgress {
     std::string saved_token;
     WallTime saved_time;
     bool has_failed = false;  // Its last upload.
+    bool has_failed_fold = false;
   };
   // What a writer discards when another one has changed the state.
   struct Work {
@@ -57,12 +59,15 @@ class BackupWriter {
     PackWriter packs;
     PointUploader uploader;
     Semaphore cut_slots{32};
+    Semaphore fold_slots{32};
+    Semaphore fold_retry_slots{32};               // A stuck fold holds its slot until a timeout.
     std::shared_ptr<const PackSet> sparse_packs;  // Of the last index.
     std::list<Upload> uploads;
     std::map<uint64_t, DiskProgress> progress;  // For each disk of the last catalog.
     // The saved disks that belong to another shard, which has no newer point yet.
     std::set<uint64_t> moving_disk_ids;
-    std::map<uint32_t, BackupState> other_states;  // Of those shards.
+    std::set<uint64_t> sealed_disk_ids;            // The saved ones whose successors have no point.
+    std::map<uint32_t, BackupState> other_states;  // Of the shards that those two depend on.
     std::optional<EncodedManifest> pending_manifest;
     // Since the preparation of an index began: the packs that manifests have added.
     std::optional<std::map<PackId, format::PackEntry>> packs_after_scan;
@@ -75,7 +80,11 @@ class BackupWriter {
   Task<Status> load_state();
   Status check_may_write() const;
   void update_progress(const SourceCatalog& catalog, WallTime catalog_time);
-  Task<> find_moving_disks(std::map<uint64_t, uint32_t> other_shards);
+  // Returns the successor, if any, of each saved disk that has been sealed.
+  std::map<uint64_t, std::optional<format::Disk>> find_successors(
+      const SourceCatalog& catalog) const;
+  // Reduces catalog to this shard, and finds the other disks that keep their points.
+  Task<> select_disks(SourceCatalog& catalog);
   // Each of units is a group's members, or one disk. Returns those that wait for an image's upload.
   std::vector<std::vector<SourceDisk>> begin_uploads(std::vector<std::vector<SourceDisk>> units);
   Task<Status> wait_for_uploads(std::optional<MonotonicTime> deadline);
@@ -86,6 +95,8 @@ class BackupWriter {
   bool has_changed(const SourceDisk& disk) const;
   bool needs_compaction(uint64_t disk_id) const;
   Task<> run_upload(Upload& upload);
+  // Folds the acknowledged writes that the points lack. Returns whether upload needs a cut.
+  Task<Result<bool>> fold_new_writes(Upload& upload);
   Task<Status> upload_cut(Upload& upload);
   void begin_index();
   Task<> run_index_preparation(PackSet unfinished_packs);

@@ -125,6 +125,14 @@ Task<Status> restore_disk(Repository& repository, Target& target, uint64_t backu
   co_return status;
 }
 
+Task<Status> check_disk_is_unchanged(Target& target, std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const bool has_changed, co_await target.has_disk_changed(name));
+  if (!has_changed || !is_rule_enforced("backup.restore_refuses_changed_disk")) co_return Status();
+  co_return absl::AlreadyExistsError(
+      "the disk has changed since it was restored from this point; delete it, or restore with "
+      "--as");
+}
+
 Task<Status> update_standby_disk(Repository& repository, Target& target, uint64_t backup_id,
                                  const format::Point& point, const TargetDisks& disks) {
   const std::string name = get_standby_name(backup_id, point);
@@ -255,9 +263,15 @@ Task<Status> check_names_are_free(Target& target, const RestorePlan& plan) {
 
 Task<Status> run_restore(Repository& repository, Target& target, RestorePlan plan) {
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
-  co_return co_await create_catalog(target, plan, disks, [&](const format::Point& point) {
-    return restore_disk(repository, target, plan.backup_id, point,
-                        find_restored_image(plan, disks, point));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await create_catalog(target, plan, disks, [&](const format::Point& point) {
+        return restore_disk(repository, target, plan.backup_id, point,
+                            find_restored_image(plan, disks, point));
+      }));
+  // This comes last, so that a repeated restore finishes although some of its disks are in use.
+  co_return co_await apply_to_points(plan.points, [&](const format::Point& point) -> Task<Status> {
+    if (!disks.contains(point.disk().name())) co_return Status();
+    co_return co_await check_disk_is_unchanged(target, point.disk().name());
   });
 }
 

@@ -32,7 +32,8 @@ Result<RestorePlan> plan_disk_restore(const BackupState& state, std::string name
 Result<RestorePlan> plan_group_restore(const BackupState& state, std::string name,
                                        std::string new_name);
 
-// Changes nothing if a name is taken. The failure of one disk does not stop the others.
+// Changes nothing if a name is taken. The failure of one disk does not stop the others. A disk
+// that has changed since an earlier call restored it is left as it is, and fails.
 Task<Status> run_restore(Repository& repository, Target& target, RestorePlan plan);
 
 // Brings the standby's staging disks to state, by applying only the changed blocks. Only one

@@ -10,14 +10,17 @@ namespace varve::backup {
 
 struct SourceDisk {
   format::Disk disk;
-  // Equal tokens imply equal states. An empty one implies nothing.
+  // Equal tokens imply equal folded states. An empty one implies nothing.
   std::string state_token;
   uint64_t image_id = 0;  // Of an image from which the disk probably differs little, or zero.
+  bool may_have_unfolded_writes = false;
+  uint64_t predecessor_id = 0;  // Of the sealed disk that it replaces, or zero.
 };
 
 struct SourceCatalog {
   std::vector<SourceDisk> disks;
   format::ProjectList project_list;
+  std::vector<uint64_t> sealed_disk_ids;  // An accepted loss has deleted them.
 };
 
 struct BlockRange {
@@ -45,8 +48,12 @@ class Source {
 
   virtual std::string get_cluster_id() const = 0;
   virtual Task<Result<SourceCatalog>> read_catalog() = 0;
+  // Returns a sequence that includes every acknowledged write.
+  virtual Task<Result<uint64_t>> read_last_sequence(format::Disk disk) = 0;
+  // Returns once the folded state includes sequence.
+  virtual Task<Status> fold_writes(format::Disk disk, uint64_t sequence) = 0;
   // Returns one sequence per disk. They are consistent with each other, and at least as new as the
-  // states of every earlier catalog.
+  // folded states.
   virtual Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> disks) = 0;
   // Returns kOutOfRange if the disk's history lacks sequence.
   virtual Task<Result<WallTime>> read_entry_time(format::Disk disk, uint64_t sequence) = 0;

@@ -40,6 +40,8 @@ class Target {
 
   // Returns the live disks and images of all projects, by name, without the temporary ones.
   virtual Task<Result<std::map<std::string, TargetDisk>>> list_disks() = 0;
+  // Returns whether a disk has been written, resized or rewound since its creation.
+  virtual Task<Result<bool>> has_disk_changed(std::string name) = 0;
   // The cluster hides a temporary disk, and purges it when it has been abandoned.
   virtual Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
                                            bool is_temporary) = 0;

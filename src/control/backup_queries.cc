@@ -5,6 +5,7 @@
 #include "disk/catalog/stream_table.h"
 #include "history/disk_diff.h"
 #include "history/history_queries.h"
+#include "meta/forced_recovery.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -41,6 +42,16 @@ std::string find_head(const disk::DiskRecord& record,
   return head.ok() ? serialize_hash(*head) : std::string();
 }
 
+// A forced recovery can rewind or drop disks, of which the backup then has the newest data. Call it
+// after the reads that it covers.
+Task<Status> check_state_may_be_saved(meta::NodeContext context, meta::Revision revision) {
+  const Status status = co_await meta::check_recovery_is_confirmed(context.meta, revision);
+  if (!absl::IsFailedPrecondition(status)) co_return status;
+  co_return absl::FailedPreconditionError(
+      "the backup is paused, because a forced recovery of etcd may have rewound disks; restore "
+      "what you need from it, and run `varve cluster recover --confirm`");
+}
+
 bool is_exact(const std::vector<disk::CutPoint>& cut) {
   return std::ranges::none_of(cut, &disk::CutPoint::may_be_unordered);
 }
@@ -70,12 +81,20 @@ Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
   const auto tables = co_await load_stream_tables(store, catalog.streams);
   admin::QueryResponse response;
   for (const auto& [record, revision] : catalog.disks) {
-    if (record.is_deleted() || record.is_temporary()) continue;
+    if ((record.is_deleted() && !record.is_sealed()) || record.is_temporary()) continue;
     admin::DiskHead& head = *response.add_heads();
-    *head.mutable_disk() = convert_disk(record, {});
+    const auto stream = catalog.streams.find(StreamId{record.owner_stream_id()});
+    *head.mutable_disk() = convert_disk(
+        record, NodeId{stream == catalog.streams.end() ? 0 : stream->second.value.node_id()});
     head.set_head(find_head(record, tables));
     head.set_source_image_id(record.source_image_id());
     head.set_group_name(group_names[DiskId{record.id()}]);
+  }
+  const Status status = co_await check_state_may_be_saved(context, catalog.revision);
+  if (absl::IsFailedPrecondition(status)) {
+    response.add_warnings(std::string(status.message()));
+  } else {
+    VARVE_CO_RETURN_IF_ERROR(status);
   }
   co_return response;
 }
@@ -102,6 +121,8 @@ Task<Result<admin::QueryResponse>> select_folded_cut(meta::NodeContext context,
     folded_time = std::max(folded_time, head.last_timestamp);
     response.add_cut_sequences(get_value(head.last_sequence));
   }
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await check_state_may_be_saved(context, context.membership.get_revision()));
   if (records.size() == 1) co_return response;
 
   Result<std::vector<disk::CutPoint>> cut =

@@ -7,7 +7,8 @@
 // The admin API's queries by which a backup finds and selects new states. Thread: the control loop.
 namespace varve::control {
 
-// Reads one table per stream, and nothing per disk.
+// Lists the live and the sealed disks, and the images. The response has a warning if a backup must
+// not save it, but a restore may use it. Reads one table per stream, and nothing per disk.
 Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
                                                    store::ObjectStore& store);
 

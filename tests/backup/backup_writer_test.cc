@@ -255,5 +255,57 @@ TEST(BackupWriterTest, ADeleteMarkerDoesNotForkTheChain) {
   });
 }
 
+TEST(BackupWriterTest, ARoundSavesUnfoldedWrites) {
+  expect_rule_is_necessary("backup.point_has_acknowledged_writes", "is not up to date", [] {
+    BackupFixture fixture;
+    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+    disk.folded_sequence = 1;
+    VARVE_RETURN_IF_ERROR(fixture.run_round());
+    const uint64_t cut_count = fixture.source.cut_count;
+    VARVE_RETURN_IF_ERROR(fixture.run_round());
+    EXPECT_EQ(fixture.source.cut_count, cut_count);
+    fixture.write_block(disk, 0);
+    VARVE_RETURN_IF_ERROR(fixture.run_round());
+    return fixture.check_latest_restore();
+  });
+}
+
+TEST(BackupWriterTest, AFailedFoldFailsTheRoundAndStopsTheSavedTime) {
+  BackupFixture fixture;
+  MemorySource::Disk& disk = fixture.add_filled_disk("stuck", 4);
+  MemorySource::Disk& other = fixture.add_filled_disk("other", 4);
+  ASSERT_OK(fixture.run_round());
+  const WallTime saved_time = fixture.process->writer.get_saved_time();
+  fixture.write_block(disk, 0);
+  fixture.write_block(disk, 1);
+  disk.folded_sequence = 2;
+  disk.fails_folds = true;
+  for (int round = 0; round < 4; ++round) {
+    if (round == 2) fixture.restart_process();
+    fixture.simulator.run_for(30s);
+    fixture.write_block(other, 0);
+    EXPECT_EQ(fixture.run_round().message(),
+              "cannot save the last writes of disk 'stuck': injected fold failure");
+    EXPECT_LE(fixture.process->writer.get_saved_time(), saved_time);
+    const BackupState state = fixture.read_state().value();
+    EXPECT_EQ(state.points.at(disk.description.id()).sequence(), 2);
+    EXPECT_EQ(state.points.at(other.description.id()).sequence(), other.states.size() - 1);
+  }
+  disk.fails_folds = false;
+  ASSERT_OK(fixture.run_round());
+  EXPECT_GE(fixture.process->writer.get_saved_time(), saved_time + 120s);
+  EXPECT_OK(fixture.check_latest_restore());
+}
+
+TEST(BackupWriterTest, ANewDiskWithItsNameReplacesASealedDisk) {
+  BackupFixture fixture;
+  MemorySource::Disk& disk = fixture.add_filled_disk("web", 4);
+  ASSERT_OK(fixture.run_round());
+  disk.is_deleted = disk.is_sealed = true;
+  fixture.add_filled_disk("web", 4);
+  ASSERT_OK(fixture.run_round());
+  EXPECT_OK(fixture.check_latest_restore());
+}
+
 }  // namespace
 }  // namespace varve::backup

@@ -20,7 +20,11 @@ class MemorySource : public Source {
     std::vector<State> states;  // By sequence.
     uint64_t oldest_sequence = 0;
     uint64_t image_id = 0;
+    uint64_t predecessor_id = 0;
     bool is_deleted = false;
+    bool is_sealed = false;
+    std::optional<uint64_t> folded_sequence;  // Absent if every write is folded at once.
+    bool fails_folds = false;
     // Reads at or past this offset wait.
     uint64_t stalled_offset = UINT64_MAX;
     bool fails_reads = false;
@@ -55,12 +59,26 @@ class MemorySource : public Source {
   Task<Result<SourceCatalog>> read_catalog() override {
     SourceCatalog catalog{.project_list = project_list};
     for (const auto& [id, disk] : disks) {
+      if (disk.is_sealed) catalog.sealed_disk_ids.push_back(id);
       if (disk.is_deleted) continue;
-      catalog.disks.push_back({disk.description,
-                               std::to_string(disk.states.back().time.time_since_epoch().count()),
-                               disk.image_id});
+      const WallTime time = disk.states.at(get_folded_sequence(disk)).time;
+      catalog.disks.push_back({disk.description, std::to_string(time.time_since_epoch().count()),
+                               disk.image_id, disk.folded_sequence.has_value(),
+                               disk.predecessor_id});
     }
     co_return catalog;
+  }
+
+  Task<Result<uint64_t>> read_last_sequence(format::Disk description) override {
+    co_return disks.at(description.id()).states.size() - 1;
+  }
+
+  Task<Status> fold_writes(format::Disk description, uint64_t sequence) override {
+    Disk& disk = disks.at(description.id());
+    if (sequence <= get_folded_sequence(disk)) co_return Status();
+    if (disk.fails_folds) co_return absl::UnavailableError("injected fold failure");
+    disk.folded_sequence = sequence;
+    co_return Status();
   }
 
   Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> members) override {
@@ -68,7 +86,7 @@ class MemorySource : public Source {
     std::vector<uint64_t> sequences;
     sequences.reserve(members.size());
     for (const format::Disk& disk : members)
-      sequences.push_back(disks.at(disk.id()).states.size() - 1);
+      sequences.push_back(get_folded_sequence(disks.at(disk.id())));
     co_return sequences;
   }
 
@@ -123,6 +141,10 @@ class MemorySource : public Source {
     std::vector<BlockRange> changes;
   };
 
+  static uint64_t get_folded_sequence(const Disk& disk) {
+    return disk.folded_sequence.value_or(disk.states.size() - 1);
+  }
+
   static std::string get_block(const std::string& contents, uint64_t address) {
     std::string block =
         contents.substr(std::min(contents.size(), address * block_size), block_size);
@@ -140,6 +162,7 @@ class MemoryTarget : public Target {
     RestoreTag tag;
     bool is_temporary = false;
     format::Disk description = {};
+    bool has_changed = false;
   };
 
   Task<Result<std::map<std::string, TargetDisk>>> list_disks() override {
@@ -148,6 +171,9 @@ class MemoryTarget : public Target {
       if (!disk.is_temporary) listing[name] = {disk.contents.size(), disk.tag};
     }
     co_return listing;
+  }
+  Task<Result<bool>> has_disk_changed(std::string name) override {
+    co_return disks.at(name).has_changed;
   }
   Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
                                    bool is_temporary) override {

@@ -36,6 +36,24 @@ TEST(RestoreTest, RestoresProjectsAndGroupsAndRenames) {
               ElementsAre("new-sys", "new-wal"));
 }
 
+TEST(RestoreTest, ARepeatedRestoreRefusesAChangedDiskAndFinishesTheOthers) {
+  expect_rule_is_necessary("backup.restore_refuses_changed_disk", "counts as restored", [] {
+    BackupFixture fixture;
+    fixture.add_filled_disk("changed", 4);
+    fixture.add_filled_disk("other", 4);
+    VARVE_RETURN_IF_ERROR(fixture.run_round());
+    const BackupState state = fixture.read_state().value();
+    MemoryTarget target;
+    VARVE_RETURN_IF_ERROR(fixture.restore_all(target, state));
+    target.disks.at("changed").has_changed = true;
+    target.disks.erase("other");
+    const Status status = fixture.restore_all(target, state);
+    if (status.ok()) return absl::InternalError("a changed disk counts as restored");
+    EXPECT_THAT(std::string(status.message()), HasSubstr("'changed': the disk has changed"));
+    return fixture.check_target(target, state);
+  });
+}
+
 TEST(RestoreTest, IgnoresOverwritesAndDeleteMarkers) {
   expect_rule_is_necessary("backup.reads_oldest_version", "damaged", [] {
     BackupFixture fixture(1, /*uses_locks=*/true);

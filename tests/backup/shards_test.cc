@@ -143,5 +143,39 @@ TEST(ShardsTest, NoDiskGoesBackOrDisappearsWhileGroupsChange) {
   }
 }
 
+TEST(ShardsTest, ASealedDiskKeepsItsPointUntilItsSuccessorHasOne) {
+  expect_rule_is_necessary("backup.sealed_disk_keeps_its_point", "lacks the sealed disk", [] {
+    for (uint32_t shard_index = 0; shard_index < shard_count; ++shard_index) {
+      ShardedFixture fixture;
+      VARVE_RETURN_IF_ERROR(fixture.initialize());
+      MemorySource::Disk& disk = fixture.add_filled_disk("web", 4);
+      VARVE_RETURN_IF_ERROR(fixture.run_all_shards());
+      const auto check_point_is_kept = [&]() -> Status {
+        for (uint32_t index = 0; index < shard_count; ++index)
+          fixture.run_shard(index).IgnoreError();
+        VARVE_ASSIGN_OR_RETURN(const MemoryTarget target, fixture.restore_shards());
+        return target.disks.contains("web")
+                   ? Status()
+                   : absl::InternalError("the backup lacks the sealed disk");
+      };
+      disk.is_deleted = disk.is_sealed = true;
+      VARVE_RETURN_IF_ERROR(check_point_is_kept());
+      MemorySource::Disk& successor = fixture.add_filled_disk("web-recovered", 4);
+      move_to_shard(successor, shard_index);
+      successor.predecessor_id = disk.description.id();
+      successor.fails_reads = true;
+      VARVE_RETURN_IF_ERROR(check_point_is_kept());
+      disk.is_sealed = false;  // It is purged.
+      VARVE_RETURN_IF_ERROR(check_point_is_kept());
+      successor.fails_reads = false;
+      for (int round = 0; round < 2; ++round) VARVE_RETURN_IF_ERROR(fixture.run_all_shards());
+      VARVE_ASSIGN_OR_RETURN(const MemoryTarget target, fixture.restore_shards());
+      EXPECT_EQ(target.disks.size(), 1);
+      EXPECT_TRUE(target.disks.contains("web-recovered"));
+    }
+    return Status();
+  });
+}
+
 }  // namespace
 }  // namespace varve::backup

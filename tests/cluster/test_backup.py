@@ -4,6 +4,7 @@ import json
 import os
 import random
 import re
+import shutil
 import struct
 import threading
 import time
@@ -18,7 +19,9 @@ from local_cluster import is_listening, try_reserve_ports, wait_until
 from nbd_client import NbdClient, read_export
 from s3_server import S3Server
 from secured_cluster import SecuredCluster
-from test_etcd_recovery import lose_etcd
+from test_durability import kill_all_nodes
+from test_etcd_recovery import force_recovery, lose_etcd, start_hosts
+from test_missing_objects import damage_every_copy, write_disk
 from workload import Workload, stop_and_verify, wait_for_progress
 
 DISK_SIZE = 8 * MEBIBYTE + 512
@@ -359,6 +362,86 @@ def test_errors_name_their_cause(tmp_path, s3_port, cluster):
         report = json.loads(cluster.run("backup", "verify", config, "--json", check=False).stdout)
         assert report["problems"] == [f"object '{key[len('site/'):]}' is missing from the bucket"]
     assert "cannot reach" in run_failing("list", config)
+
+
+def test_one_round_saves_unfolded_writes_and_a_restore_refuses_a_changed_disk(
+        server, tmp_path, cluster):
+    config = server.write_config(tmp_path / "backup.toml")
+    cluster.create_disk("web", MEBIBYTE)
+    cluster.run("backup", "init", config, "--keep", "1h")
+    with NbdClient(cluster.nodes[1].address, "web") as client:
+        client.write(0, b"good")
+        cluster.run("backup", "run", config, "--once")
+    for _ in range(2):
+        cluster.run("backup", "restore", config, "web", "--as", "copy")
+    assert read_disk(cluster, "copy")[:4] == b"good"
+    with NbdClient(cluster.nodes[1].address, "copy") as client:
+        client.write(0, b"evil")
+    result = cluster.run("backup", "restore", config, "web", "--as", "copy", check=False)
+    assert result.returncode == 1 and "'copy': the disk has changed" in result.stderr
+
+
+def test_round_fails_while_a_disk_cannot_be_folded(server, tmp_path, start_cluster):
+    config = server.write_config(tmp_path / "backup.toml")
+    cluster = start_cluster("--no-erasure-coding")
+    address = cluster.nodes[1].address
+    lost_block = write_disk(cluster, address, "web")[:4096]
+    cluster.run("backup", "init", config, "--keep", "1h")
+    cluster.run("backup", "run", config, "--once")
+    damage_every_copy(cluster, lost_block)
+    with NbdClient(address, "web") as client:
+        client.write(0, b"patch")
+        result = cluster.run("backup", "run", config, "--once", check=False)
+    assert result.returncode == 1 and "the last writes of disk 'web'" in result.stderr
+
+
+def test_sealed_disk_stays_in_the_backup_until_its_clone_is_saved(server, tmp_path, start_cluster):
+    config = server.write_config(tmp_path / "backup.toml")
+    cluster = start_cluster("--no-erasure-coding")
+    contents = write_disk(cluster, cluster.nodes[1].address, "web")
+    cluster.run("backup", "init", config, "--keep", "1h")
+    cluster.run("backup", "run", config, "--once")
+    with NbdClient(cluster.nodes[1].address, "web") as client:
+        client.write(MEBIBYTE // 2, b"new")
+        kill_all_nodes(cluster, [])
+    for node in cluster.nodes.values():
+        shutil.rmtree(node.directory / "log")
+    cluster.start()
+    wait_until(lambda: cluster.run_json("cluster", "accept-loss")["disks"] == ["web"],
+               "the lost stream was listed")
+
+    def accept_loss_and_check_health():
+        cluster.run("cluster", "accept-loss", "--yes", "--hosts-are-off")
+        return cluster.get_status()["health"] == "ok"
+
+    wait_until(accept_loss_and_check_health, "health was ok")
+    damage_every_copy(cluster, contents[:4096])
+    result = cluster.run("backup", "run", config, "--once", check=False)
+    assert result.returncode == 1 and "cannot save disk 'web-recovered'" in result.stderr
+    assert [point["name"] for point in cluster.run_json("backup", "list", config)] == ["web"]
+    with NbdClient(cluster.nodes[1].address, "web-recovered") as client:
+        client.write(0, os.urandom(MEBIBYTE))
+    for _ in range(2):
+        cluster.run("backup", "run", config, "--once")
+    assert [point["name"] for point in cluster.run_json("backup", "list", config)] == [
+        "web-recovered"]
+
+
+def test_forced_recovery_pauses_the_backup_until_it_is_confirmed(server, tmp_path):
+    config = server.write_config(tmp_path / "backup.toml")
+    with SecuredCluster() as cluster:
+        members, nodes = start_hosts(cluster)
+        cluster.create_disk("web", MEBIBYTE)
+        cluster.run("backup", "init", config, "--keep", "1h")
+        cluster.run("backup", "run", config, "--once")
+        force_recovery(cluster, members, nodes)
+        cluster.run("disk", "delete", "web")
+        result = cluster.run("backup", "run", config, "--once", check=False)
+        assert result.returncode == 1 and "the backup is paused" in result.stderr
+        cluster.run("backup", "restore", config, "web", "--as", "copy")
+        cluster.run("cluster", "recover", "--confirm")
+        cluster.run("backup", "run", config, "--once")
+        assert [point["name"] for point in cluster.run_json("backup", "list", config)] == ["copy"]
 
 
 def run_page_section(cluster, heading, directory):

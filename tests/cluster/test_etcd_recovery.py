@@ -155,39 +155,49 @@ def test_recovery_is_refused_for_a_working_etcd_and_without_three_nodes(cluster)
     assert result.returncode == 1 and "nodes [1, 2, 3] are missing" in result.stderr
 
 
+def start_hosts(cluster):
+    numbers = range(1, NODE_COUNT + 1)
+    cluster.initialize(cluster.directory)
+    members = [cluster.start_etcd_member(number) for number in numbers]
+    nodes = [cluster.start_node(number) for number in numbers]
+    cluster.wait_until_healthy()
+    return members, nodes
+
+
+def force_recovery(cluster, members, nodes):
+    numbers = range(1, NODE_COUNT + 1)
+    # A forced recovery can lose the last changes, but none that all five nodes have.
+    wait_until(lambda: len(set(read_journal_revisions(cluster))) == 1, "the journals agreed")
+    for process in members + nodes[2:]:
+        process.kill()
+        process.wait()
+    cluster.run("cluster", "reset-etcd")
+    for number in numbers:
+        shutil.rmtree(cluster.scratch_directory / f"host-etcd-{number}")
+        cluster.start_etcd_member(number)
+    assert "--force" in cluster.run("cluster", "recover", check=False).stderr
+    plan = cluster.run("cluster", "recover", "--force").stdout
+    assert "missing nodes [3, 4, 5]" in plan and "acknowledged writes" in plan
+    process = cluster.spawn("recover", "cluster", "recover", "--force", "--yes")
+    wait_until(lambda: "event=etcd_recovery" in "".join(
+        path.read_text() for path in cluster.scratch_directory.glob("node-*.log")),
+        "the recovery had counted the nodes")
+    for number in numbers[2:]:
+        cluster.start_node(number)
+    assert process.wait(TIMEOUT) == 0
+    cluster.wait_until_healthy()
+
+
 def test_forced_recovery_suspends_grants_until_it_is_confirmed():
     contents = os.urandom(MEBIBYTE)
-    numbers = range(1, NODE_COUNT + 1)
     with SecuredCluster() as cluster:
-        cluster.initialize(cluster.directory)
-        members = [cluster.start_etcd_member(number) for number in numbers]
-        nodes = [cluster.start_node(number) for number in numbers]
-        cluster.wait_until_healthy()
+        members, nodes = start_hosts(cluster)
         bundle = cluster.issue_client("host")
         cluster.create_disk("web", MEBIBYTE)
         cluster.run("client", "grant", "host", "web")
         with cluster.open_nbd(bundle, "web") as disk:
             disk.pwrite(contents, 0)
-        # A forced recovery can lose the last changes, but none that all five nodes have.
-        wait_until(lambda: len(set(read_journal_revisions(cluster))) == 1, "the journals agreed")
-        for process in members + nodes[2:]:
-            process.kill()
-            process.wait()
-        cluster.run("cluster", "reset-etcd")
-        for number in numbers:
-            shutil.rmtree(cluster.scratch_directory / f"host-etcd-{number}")
-            cluster.start_etcd_member(number)
-        assert "--force" in cluster.run("cluster", "recover", check=False).stderr
-        plan = cluster.run("cluster", "recover", "--force").stdout
-        assert "missing nodes [3, 4, 5]" in plan and "acknowledged writes" in plan
-        process = cluster.spawn("recover", "cluster", "recover", "--force", "--yes")
-        wait_until(lambda: "event=etcd_recovery" in "".join(
-            path.read_text() for path in cluster.scratch_directory.glob("node-*.log")),
-            "the recovery had counted the nodes")
-        for number in numbers[2:]:
-            cluster.start_node(number)
-        assert process.wait(TIMEOUT) == 0
-        cluster.wait_until_healthy()
+        force_recovery(cluster, members, nodes)
 
         assert any("recover --confirm" in warning for warning in cluster.get_status()["warnings"])
         assert "recover --confirm" in cluster.run("cluster", "gc", check=False).stderr

@@ -12,11 +12,10 @@ constexpr int max_failure_count = 10;
 
 }  // namespace
 
-Task<Result<std::vector<admin::DiskHead>>> list_heads(ClusterAccess cluster) {
+Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster) {
   admin::Query query;
   query.mutable_list_heads();
-  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await cluster.admin.run_query(query));
-  co_return std::vector<admin::DiskHead>(response.heads().begin(), response.heads().end());
+  co_return co_await cluster.admin.run_query(query);
 }
 
 Task<Status> ExportConnection::connect_client() {

@@ -15,8 +15,8 @@ struct ClusterAccess {
   std::string cluster_id;
 };
 
-// Returns the live disks and images of all projects.
-Task<Result<std::vector<admin::DiskHead>>> list_heads(ClusterAccess cluster);
+// See control::list_disk_heads.
+Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster);
 
 // An NBD connection that continues on another server when its own fails. It repeats requests, so
 // overlapping writes must have equal contents.

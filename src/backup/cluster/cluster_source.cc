@@ -1,7 +1,10 @@
 #include "backup/cluster/cluster_source.h"
 
+#include <absl/strings/numbers.h>
+
 #include "backup/locations.h"
 #include "disk/catalog/disk_point.h"
+#include "disk/catalog/labels.h"
 
 namespace varve::backup {
 namespace {
@@ -31,6 +34,13 @@ format::Disk convert_disk(const admin::DiskHead& head) {
     label.set_value(source_label.value());
   }
   return disk;
+}
+
+uint64_t find_predecessor_id(const admin::Disk& clone) {
+  const auto& labels = clone.label_list().labels();
+  const auto label = std::ranges::find(labels, disk::sealed_disk_label_key, &disk::Label::key);
+  uint64_t id = 0;
+  return label != labels.end() && absl::SimpleHexAtoi(label->value(), &id) ? id : 0;
 }
 
 format::Project convert_project(const disk::ProjectRecord& record) {
@@ -151,10 +161,20 @@ class ClusterState : public SourceState {
 
 Task<Result<SourceCatalog>> ClusterSource::read_catalog() {
   SourceCatalog catalog;
-  VARVE_CO_ASSIGN_OR_RETURN(const auto heads, co_await list_heads(cluster_));
-  for (const admin::DiskHead& head : heads) {
-    if (!head.disk().is_excluded_from_backup())
-      catalog.disks.push_back({convert_disk(head), head.head(), head.source_image_id()});
+  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_heads(cluster_));
+  if (!listing.warnings().empty()) co_return absl::FailedPreconditionError(listing.warnings(0));
+  for (const admin::DiskHead& head : listing.heads()) {
+    if (head.disk().is_excluded_from_backup()) continue;
+    if (head.disk().has_deleted_at_ns()) {
+      catalog.sealed_disk_ids.push_back(head.disk().id());
+      continue;
+    }
+    catalog.disks.push_back(
+        {.disk = convert_disk(head),
+         .state_token = head.head(),
+         .image_id = head.source_image_id(),
+         .may_have_unfolded_writes = head.disk().owner_node_id() != 0 || head.head().empty(),
+         .predecessor_id = find_predecessor_id(head.disk())});
   }
   admin::Query query;
   query.mutable_list_projects()->set_page_size(project_page_size);
@@ -167,6 +187,19 @@ Task<Result<SourceCatalog>> ClusterSource::read_catalog() {
     has_more = page.projects_size() == project_page_size;
   }
   co_return catalog;
+}
+
+Task<Result<uint64_t>> ClusterSource::read_last_sequence(format::Disk disk) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto details,
+                            co_await cluster_.admin.describe_disk(get_qualified_name(disk)));
+  co_return details.last_sequence();
+}
+
+Task<Status> ClusterSource::fold_writes(format::Disk disk, uint64_t sequence) {
+  admin::Query query;
+  query.mutable_resolve_version()->set_name(get_qualified_name(disk));
+  query.mutable_resolve_version()->mutable_point()->set_sequence(sequence);
+  co_return (co_await cluster_.admin.run_query(query)).status();
 }
 
 Task<Result<std::vector<uint64_t>>> ClusterSource::select_cut(std::vector<format::Disk> disks) {

@@ -12,6 +12,8 @@ class ClusterSource : public Source {
 
   std::string get_cluster_id() const override { return cluster_.cluster_id; }
   Task<Result<SourceCatalog>> read_catalog() override;
+  Task<Result<uint64_t>> read_last_sequence(format::Disk disk) override;
+  Task<Status> fold_writes(format::Disk disk, uint64_t sequence) override;
   Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> disks) override;
   Task<Result<WallTime>> read_entry_time(format::Disk disk, uint64_t sequence) override;
   Task<Result<std::unique_ptr<SourceState>>> open_state(format::Point point,

@@ -74,11 +74,18 @@ Task<Status> ClusterTarget::apply_change(admin::Change change) {
 }
 
 Task<Result<std::map<std::string, TargetDisk>>> ClusterTarget::list_disks() {
-  VARVE_CO_ASSIGN_OR_RETURN(const auto heads, co_await list_heads(cluster_));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_heads(cluster_));
   std::map<std::string, TargetDisk> disks;
-  for (const admin::DiskHead& head : heads)
+  for (const admin::DiskHead& head : listing.heads()) {
+    if (head.disk().has_deleted_at_ns()) continue;
     disks[head.disk().name()] = {head.disk().size_bytes(), find_tag(head.disk().label_list())};
+  }
   co_return disks;
+}
+
+Task<Result<bool>> ClusterTarget::has_disk_changed(std::string name) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await cluster_.admin.describe_disk(name));
+  co_return details.last_sequence() != 0;
 }
 
 Task<Status> ClusterTarget::create_staging_disk(std::string name, uint64_t size_bytes,

@@ -11,6 +11,7 @@ class ClusterTarget : public Target {
   explicit ClusterTarget(ClusterAccess cluster) : cluster_(std::move(cluster)) {}
 
   Task<Result<std::map<std::string, TargetDisk>>> list_disks() override;
+  Task<Result<bool>> has_disk_changed(std::string name) override;
   Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
                                    bool is_temporary) override;
   Task<Status> clone_image(std::string image_name, std::string name, uint64_t size_bytes) override;

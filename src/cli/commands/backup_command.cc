@@ -84,7 +84,7 @@ Task<Result<std::vector<backup::BackupState>>> OpenBackup::read_states(admin::Po
 
 prometheus::Gauge& get_saved_time_gauge(uint32_t shard_index) {
   return get_gauge("varve_backup_saved_timestamp_seconds",
-                   "The time up to which the backup or the standby has a shard's folded writes.",
+                   "The time up to which the backup or the standby has a shard's writes.",
                    {{"shard", std::to_string(shard_index)}});
 }
 

@@ -171,7 +171,7 @@ void add_backup_commands(CommandLine& command_line) {
   add_shard_option(app, arguments.shard_index);
   add_metrics_option(app, arguments.metrics_address)
       ->excludes(app.add_flag("--once", arguments.runs_once,
-                              "Save each disk's folded state once, and exit"));
+                              "Save all writes that are acknowledged by now, and exit"));
   add_backup_inspection_commands(command_line, group);
   add_backup_restore_commands(command_line, group);
 }

@@ -1,6 +1,7 @@
 #include "disk/operations/disk_sealing.h"
 
 #include "disk/catalog/intents.h"
+#include "disk/catalog/labels.h"
 #include "disk/catalog/snapshots.h"
 #include "meta/transaction_runner.h"
 
@@ -73,6 +74,12 @@ Task<Result<std::optional<DiskRecord>>> create_recovery_clone(ServerContext& con
       .source = DiskVersion{format_qualified_name(sealed.value.name(), sealed.value.id()), {}},
       .id = DiskId{clone.clone_id()},
       .replaces_source = true};
+  LabelChange change;
+  Label& label = *change.mutable_added_label_list()->add_labels();
+  label.set_key(sealed_disk_label_key);
+  label.set_value(fmt::format("{:016x}", clone.sealed_disk_id()));
+  // If max_label_count omits the label, a backup keeps the sealed disk's point until its purge.
+  apply_label_change(disk.settings, change).IgnoreError();
   VARVE_CO_ASSIGN_OR_RETURN(DiskRecord record,
                             co_await creator.create_disk(std::move(disk), std::move(guard)));
   co_return record;
