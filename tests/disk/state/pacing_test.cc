@@ -2,6 +2,7 @@
 
 #include "disk/delayed_store_client.h"
 #include "disk/disk_cluster.h"
+#include "health/successors.h"
 #include "meta/gc_epoch.h"
 
 namespace varve::disk {
@@ -233,15 +234,19 @@ TEST(PacingTest, BusyDisksContinueWhileAFoldPutsItsBlocksAgain) {
   });
 }
 
-// Node 0 fails with 3 MiB unfolded on each of eight disks, and with one write on a ninth.
+// Node 0 fails with 2.5 MiB unfolded on each of eight disks, and with one write on a ninth. Those
+// fit in the backlog without any progress of the first fold, whose size is random.
 TEST(PacingTest, LargeBacklogsOfOneGatewaySpreadOverTheSuccessors) {
   OverloadedCluster cluster;
   cluster.get_slow_store(0).delay_next_put(store::ObjectClass::metadata, 1h);
   const std::string text(32 * block_size, 't');
   std::vector<exports::AttachRequest> resumptions;
-  for (const uint64_t write_count : {1, 24, 24, 24, 24, 24, 24, 24, 24}) {
+  for (const uint64_t write_count : {1, 20, 20, 20, 20, 20, 20, 20, 20}) {
     const std::string name = fmt::format("disk{}", resumptions.size());
-    ASSERT_OK(cluster.create_disk(name));
+    NewDisk disk = DiskCluster::make_new_disk(name, test_disk_size);
+    // Consecutive ids assign two large backlogs to each successor.
+    disk.id = DiskId{1 + resumptions.size()};
+    ASSERT_OK(cluster.run_admin(cluster.get_admin().create_disk(std::move(disk))));
     const TestClient client =
         cluster.attach(0, {.export_name = name, .is_resumable = true}).value();
     for (uint64_t number = 1; number <= write_count; ++number)
@@ -272,7 +277,7 @@ TEST(PacingTest, LargeBacklogsOfOneGatewaySpreadOverTheSuccessors) {
     owner_indexes.insert(client->node_index);
   }
   EXPECT_TRUE(has_repeated_resumption);
-  EXPECT_GT(owner_indexes.size(), 1);
+  EXPECT_EQ(owner_indexes.size(), health::successor_count);
 }
 
 // The balancer moves no disk onto a thread that lags.
