@@ -14,5 +14,6 @@ The linked entry says what happens without the rule.
 | A project's deletion fails if a creation has begun since its check. | `disk.project_deletion_excludes_creations` | `api`: `DeletedProjectLeavesNoDiskBehind` | [projects](decisions/projects-and-quotas.md) |
 | The record of an API operation fixes the ids of its changes. | `api.record_fixes_change_ids` | `api`: `ResumedOperationAppliesNoStepAgain` | [http-api](../control/decisions/http-api.md) |
 | Deleted disks and images lower the share of the history quota. | `disk.deleted_disks_lower_the_share` | `api`: `DeletingAFloodedDiskFreesNoQuota` | [history-quota](decisions/history-quota.md) |
+| An allowance is at most what the disk has stored. | `disk.allowance_is_at_most_stored_bytes` | `api`: `NewDiskOrCloneGetsNoAllowance` | [new-disks-yield-allowances](bugs/new-disks-yield-allowances.md) |
 | A restored disk gets one allowance per retention. | `disk.one_allowance_per_retention` | `api`: `RestoredDiskGetsOneAllowanceOfItsSize` | [history-quota](decisions/history-quota.md) |
 | The count of reads continues from the value with which an epoch began. | `control.usage_follows_epochs` | `api`: `ReadsAreCountedOnceAcrossATakeoverAndAMove` | [usage](../control/decisions/usage.md) |

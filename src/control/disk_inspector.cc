@@ -6,9 +6,11 @@
 #include "control/admin_conversions.h"
 #include "control/nbd_addresses.h"
 #include "disk/catalog/catalog_index.h"
+#include "disk/catalog/history_quota.h"
 #include "disk/catalog/projects.h"
 #include "history/history_queries.h"
 #include "history/history_statistics.h"
+#include "runtime/combinators.h"
 
 namespace varve::control {
 namespace {
@@ -42,6 +44,49 @@ Task<Result<history::DiskUsage>> measure_current_usage(DiskAdminProxy disks,
   }
 }
 
+// Sets the history_quota_state that the next owner of each unowned disk will apply. disks[index]
+// belongs to records[index]. Like the rest of the activity, it is left out if a read fails.
+Task<> add_quota_states(meta::NodeContext context, history::HistoryContext& history,
+                        std::span<const disk::DiskRecord> records,
+                        std::span<admin::Disk* const> disks) {
+  constexpr Duration read_timeout = 3s;
+  constexpr size_t max_concurrent_read_count = 256;
+  const auto lacks_state = [&](size_t index) {
+    const disk::DiskRecord& record = records[index];
+    return disks[index]->has_activity() && record.owner_stream_id() == 0 && !record.is_image() &&
+           !record.is_deleted();
+  };
+  std::map<std::string, std::vector<size_t>> indexes_by_key;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (!lacks_state(index)) continue;
+    const std::string key = disk::get_history_verdict_key(get_project_name(records[index].name()));
+    indexes_by_key[key].push_back(index);
+  }
+  for (const auto& key_and_indexes : indexes_by_key) {
+    const auto entry =
+        co_await run_with_timeout(read_timeout, context.meta.get(key_and_indexes.first));
+    if (!entry.ok() || !entry->exists()) continue;
+    const auto verdict = parse_message<disk::HistoryVerdict>(to_bytes(entry->value));
+    if (!verdict.ok()) continue;
+    const std::vector<size_t>& indexes = key_and_indexes.second;
+    const auto add_state = [&](size_t position) -> Task<Status> {
+      const disk::DiskRecord& record = records[indexes[position]];
+      VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash, parse_hash(record.head()));
+      VARVE_CO_ASSIGN_OR_RETURN(
+          const history::DiskHead head,
+          co_await run_with_timeout(read_timeout, history::load_disk_head(history, head_hash)));
+      if (disk::is_restricted_by(*verdict, record, head, context.get_cluster_time().wall_time)) {
+        disks[indexes[position]]->mutable_activity()->set_history_quota_state(
+            verdict->refuses_writes() ? disk::DiskActivity::REFUSED
+                                      : disk::DiskActivity::THROTTLED);
+      }
+      co_return Status();
+    };
+    (co_await for_each_concurrently(indexes.size(), max_concurrent_read_count, add_state))
+        .IgnoreError();
+  }
+}
+
 }  // namespace
 
 Task<Result<std::vector<admin::Disk>>> read_all_disks(meta::MetaStore& meta) {
@@ -72,12 +117,16 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisk
   admin::QueryResponse response;
   response.set_has_more_disks(page.has_more);
   ActivityCollector collector(context_, history_);
+  std::vector<admin::Disk*> disks;
   for (const disk::DiskRecord& record : page.records) {
     admin::Disk& disk = *response.add_disks() =
         convert_disk(record, find_owner_id(record, streams));
-    if (request.includes_activity()) collector.add_disk(disk, record);
+    collector.add_disk(disk, record);
+    disks.push_back(&disk);
   }
-  if (request.includes_activity()) co_await collector.collect_activities();
+  if (!request.includes_activity()) co_return response;
+  co_await collector.collect_activities();
+  co_await add_quota_states(context_, history_, page.records, disks);
   co_return response;
 }
 
@@ -131,6 +180,8 @@ Task<Result<admin::DiskDetails>> DiskInspector::describe_disk(std::string name,
     ActivityCollector collector(context_, history_);
     collector.add_disk(*details.mutable_disk(), disk.listing.record);
     co_await collector.collect_activities();
+    admin::Disk* const result = details.mutable_disk();
+    co_await add_quota_states(context_, history_, {&disk.listing.record, 1}, {&result, 1});
   }
   for (std::string& address :
        co_await rank_nbd_addresses(context_, disk.listing.record.id(), owner_id)) {

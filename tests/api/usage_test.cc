@@ -2,6 +2,7 @@
 
 #include "api/api_cluster.h"
 #include "nbd/nbd_client.h"
+#include "support/known_failure.h"
 
 namespace varve::api {
 namespace {
@@ -16,6 +17,10 @@ class UsageCluster : public ApiCluster {
   }
   json get_disk(const std::string& name) {
     return expect_success({"GET", acme + "/disks/" + name, "", "", "", api_node_index});
+  }
+  void restore_in_place(const std::string& name) {
+    expect_success(
+        {"POST", acme + "/disks/" + name + ":restore", R"({"sequence": 0, "in_place": true})"});
   }
   void set_history_quota(uint64_t byte_count) {
     expect_success({"PATCH", acme, json{{"max_history_bytes", byte_count}}.dump()});
@@ -117,6 +122,23 @@ TEST(UsageRuleTest, ReadsAreCountedOnceAcrossATakeoverAndAMove) {
     if (after_takeover == 23 && after_move == 26) return Status();
     return make_error(StatusCode::kInternal, "read_requests={}, then {}", after_takeover.dump(),
                       after_move.dump());
+  });
+}
+
+TEST_F(UsageTest, CountsReadsOfASuccessorThatHasReleasedTheDisk) {
+  cluster_.api_node_index = 4;
+  cluster_.create_disk(acme, "a");
+  auto client = cluster_.connect("acme/a", 0);
+  cluster_.read_blocks(*client, 20);
+  ASSERT_EQ(cluster_.get_usage()["read_requests"], 20);
+  cluster_.get_host(0).kill();
+  client = cluster_.connect("acme/a", 1);
+  cluster_.read_blocks(*client, 3);
+  cluster_.run(client->disconnect());
+  cluster_.run_for(30s);
+  const json count = cluster_.get_usage()["read_requests"];
+  expect_known_failure("read_requests=20", [&] {
+    return count == 23 ? Status() : absl::InternalError("read_requests=" + count.dump());
   });
 }
 
@@ -276,6 +298,74 @@ TEST(UsageRuleTest, RestoredDiskGetsOneAllowanceOfItsSize) {
   EXPECT_OK(restore_twice_beyond_the_quota(/*uses_operation=*/false));
   expect_rule_is_necessary("disk.one_allowance_per_retention", "a second allowance",
                            [] { return restore_twice_beyond_the_quota(/*uses_operation=*/true); });
+}
+
+TEST(UsageRuleTest, NewDiskOrCloneGetsNoAllowance) {
+  expect_rule_is_necessary("disk.allowance_is_at_most_stored_bytes", "was accepted", [] {
+    UsageCluster cluster;
+    cluster.set_history_quota(mebibyte);
+    cluster.create_disk(acme, "a", 2 * mebibyte);
+    EXPECT_OK(cluster.write_bytes("acme/a", 2 * mebibyte));
+    cluster.expect_success({"POST", acme + "/images", R"({"name": "i", "source": "a"})"});
+    cluster.wait_for_verdict();
+    cluster.create_disk(acme, "new");
+    cluster.expect_success({"POST", acme + "/disks", R"({"name": "clone", "source": "i"})"});
+    cluster.expect_success({"POST", acme + "/disks/a:restore", R"({"sequence": 1, "as": "copy"})"});
+    for (const std::string name : {"new", "clone", "copy"}) {
+      cluster.restore_in_place(name);
+      if (!absl::IsResourceExhausted(cluster.write_bytes("acme/" + name, 4096)))
+        return make_error(StatusCode::kInternal, "a write to '{}' was accepted", name);
+    }
+    return Status();
+  });
+}
+
+TEST_F(UsageTest, AllowanceIsAtMostWhatTheDiskHasStored) {
+  cluster_.set_history_quota(mebibyte / 2);
+  cluster_.create_disk(acme, "a", 64 * mebibyte);
+  EXPECT_OK(cluster_.write_bytes("acme/a", mebibyte));
+  cluster_.wait_for_verdict();
+  cluster_.restore_in_place("a");
+  EXPECT_OK(cluster_.write_bytes("acme/a", mebibyte));
+  cluster_.wait_for_verdict();
+  EXPECT_TRUE(absl::IsResourceExhausted(cluster_.write_bytes("acme/a", 4096)));
+}
+
+TEST_F(UsageTest, ShortenedRetentionYieldsNoSecondAllowance) {
+  const auto set_retention = [&](int seconds) {
+    cluster_.expect_success(
+        {"PATCH", acme + "/disks/a", json{{"retention_seconds", seconds}}.dump()});
+  };
+  cluster_.set_history_quota(mebibyte / 2);
+  cluster_.create_disk(acme, "a");
+  set_retention(3600);
+  EXPECT_OK(cluster_.write_bytes("acme/a", mebibyte));
+  cluster_.wait_for_verdict();
+  set_retention(45);
+  cluster_.restore_in_place("a");
+  set_retention(3600);
+  EXPECT_OK(cluster_.write_bytes("acme/a", mebibyte));
+  cluster_.run_for(60s);
+  cluster_.restore_in_place("a");
+  EXPECT_TRUE(absl::IsResourceExhausted(cluster_.write_bytes("acme/a", 4096)));
+}
+
+TEST_F(UsageTest, UnownedDiskHasTheQuotaStateOfItsNextWrite) {
+  cluster_.create_disk(acme, "flood");
+  cluster_.create_disk(acme, "quiet");
+  EXPECT_OK(cluster_.write_bytes("acme/flood", mebibyte));
+  cluster_.set_history_quota(mebibyte / 2);
+  cluster_.run_for(60s);
+  const json flood = cluster_.get_disk("flood");
+  ASSERT_TRUE(flood["owner"].is_null()) << flood;
+  EXPECT_EQ(flood["history_quota_state"], "refused");
+  const json page = cluster_.expect_success({"GET", acme + "/disks?activity=true"});
+  ASSERT_EQ(page["disks"].size(), 2);
+  for (const json& disk : page["disks"])
+    EXPECT_EQ(disk["history_quota_state"], disk["name"] == "flood" ? "refused" : "ok");
+  cluster_.restore_in_place("flood");
+  cluster_.run_for(60s);
+  EXPECT_EQ(cluster_.get_disk("flood")["history_quota_state"], "ok");
 }
 
 TEST_F(UsageTest, DataThatOnlySnapshotsAndImagesRetainCounts) {

@@ -94,15 +94,22 @@ Task<> record_restore(meta::MetaStore& meta, DiskRecord& disk, history::HistoryP
       is_rule_enforced("disk.one_allowance_per_retention")) {
     co_return;
   }
+  // A new disk or clone has stored nothing, so creating disks yields no allowances.
+  uint64_t block_count = divide_rounding_up(disk.size_bytes(), block_size);
+  if (is_rule_enforced("disk.allowance_is_at_most_stored_bytes"))
+    block_count = std::min(block_count, position.totals.stored_block_count);
+  if (block_count == 0) co_return;
   const Result<meta::KeyValue> verdict =
       co_await meta.get(get_history_verdict_key(get_project_name(disk.name())));
   // A failed read must fail neither the restore nor the writes after it.
   if (verdict.ok() && !verdict->exists()) co_return;
   HistoryAllowance& allowance = *disk.mutable_history_allowance();
-  allowance.set_end_block_count(position.totals.stored_block_count +
-                                divide_rounding_up(disk.size_bytes(), block_size));
+  allowance.set_end_block_count(position.totals.stored_block_count + block_count);
   allowance.set_end_time_ns(
       (now + Duration(disk.settings().retention_ns())).time_since_epoch().count());
+  // Shortening the retention for the restore must not bring the next allowance forward.
+  for (const RetentionHold& hold : disk.retention_holds())
+    allowance.set_end_time_ns(std::max(allowance.end_time_ns(), hold.end_time_ns()));
 }
 
 }  // namespace varve::disk
