@@ -20,12 +20,14 @@ Generated by `scripts/index-journal`.
 | [An added node revoked the name of an etcd member](bugs/added-node-revokes-etcd-member.md) | 2027-01-09 | fixed |
 | [A caller chose the audit time](bugs/audit-time.md) | 2027-01-09 | fixed |
 | [A command or gateway trusts a node that only other nodes have revoked](bugs/clients-trust-revoked-node.md) | 2027-01-09 | fixed |
+| [Two errors named another project's disk](bugs/errors-name-other-projects-disks.md) | 2027-01-10 | fixed |
 | [An expired gateway credential failed a returning reader for good](bugs/expired-credential-fails-reader.md) | 2027-01-09 | fixed |
 | [A client's bytes made every later gateway abort](bugs/forged-replay-mark.md) | 2027-01-09 | fixed |
 | [A gateway on its host's name listened on every interface, and its upgrade hung its clients](bugs/gateway-listens-on-wildcard.md) | 2027-01-09 | fixed |
 | [`client grant` accepted any client, had no bulk form, and listed dead grants](bugs/grant-commands.md) | 2027-01-10 | fixed |
 | [Peers without a credential could occupy all connections](bugs/handshakes-occupy-all-connections.md) | 2027-01-10 | fixed |
 | [A gateway could not list the exports of a credential with several hundred grants](bugs/listing-many-grants.md) | 2027-01-09 | fixed |
+| [New disks yielded allowances without bound](bugs/new-disks-yield-allowances.md) | 2027-01-10 | fixed |
 | [A client can bind a name in the gateway's network namespace](bugs/proxy-socket-can-be-bound.md) | 2027-01-09 | fixed |
 | [A revoked client's relayed requests went on being applied](bugs/relayed-requests-outlast-revocation.md) | 2027-01-09 | fixed |
 | [Replacing a host revived a revoked credential](bugs/replaced-host-revives-credential.md) | 2027-01-09 | fixed |

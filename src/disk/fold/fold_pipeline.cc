@@ -82,17 +82,20 @@ Task<Status> FoldPipeline::wait_for_request(MonotonicTime deadline, Priority pri
   request_fold(priority);
   const uint64_t request_number = request_count_;
   const BatchNumber batch = requested_batch_;
+  const auto has_own_error = [&] { return disk != nullptr && !disk->fold_failure.error.ok(); };
   bool is_extended = false;
   while (served_request_count_ < request_number || stream_.backlog.get_folded_batch() < batch) {
     if (stream_.writer->is_fenced()) co_return absl::AbortedError("the owner has been fenced");
     // The caller may hold the disk's operation_mutex, which store_unfolded_entries needs.
-    if (disk != nullptr && !disk->fold_failure.error.ok() && !last_error_.ok())
+    if (has_own_error() && !last_error_.ok())
       co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", disk->fold_failure.error);
     // Past the first deadline, a fold that fails ends the wait.
     if (co_await fold_finished_.wait_until(deadline) && (last_error_.ok() || !is_extended))
       continue;
-    if (!last_error_.ok() && !has_stored_blocks_)
-      co_return make_error(StatusCode::kUnavailable, "cannot fold: {}", last_error_);
+    if (!last_error_.ok() && !has_stored_blocks_) {
+      co_return make_error(StatusCode::kUnavailable, "cannot fold: {}",
+                           has_own_error() ? disk->fold_failure.error : last_error_);
+    }
     if (disk == nullptr || !disk->accepts_writes() || !has_active_requested_fold())
       co_return absl::UnavailableError(timeout_message);
     deadline = stream_.context.get_deadline(stall_poll_interval);

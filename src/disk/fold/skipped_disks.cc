@@ -1,5 +1,7 @@
 #include "disk/fold/skipped_disks.h"
 
+#include <spdlog/spdlog.h>
+
 #include "disk/catalog/disk_point.h"
 #include "disk/fold/compat/entry_copy.h"
 #include "disk/fold/stored_entries.h"
@@ -10,6 +12,9 @@ namespace {
 
 constexpr Duration min_retry_delay = 1s;
 constexpr Duration max_retry_delay = 30s;
+// The error of a fold reaches the callers of all disks of the stream, whatever their project. Only
+// FoldFailure::error names the disk and the object.
+constexpr const char* missing_object_message = "a disk of the same server needs a missing object";
 
 bool is_skipped(const OwnedDisk& disk) { return disk.fold_failure.is_skipped && !disk.is_closed(); }
 
@@ -18,13 +23,16 @@ bool is_skipped(const OwnedDisk& disk) { return disk.fold_failure.is_skipped && 
 Status record_fold_failure(OwnedDisk& disk, const Status& status) {
   FoldFailure& failure = disk.fold_failure;
   const MonotonicTime now = Runtime::get_current().get_monotonic_time();
-  if (failure.error.ok()) failure.first_time = now;
+  if (failure.error.ok()) {
+    failure.first_time = now;
+    spdlog::warn("fold needs a missing object disk={} error={}", disk.record.value.name(), status);
+  }
   failure.retry_time = now + std::clamp(now - failure.first_time, min_retry_delay, max_retry_delay);
   failure.error =
       make_error(status.code(), "disk '{}' needs a missing object: {}",
                  format_qualified_name(disk.record.value.name(), disk.record.value.id()), status);
   disk.admission.awaits_missing_object = true;
-  return failure.error;
+  return {status.code(), missing_object_message};
 }
 
 MonotonicTime get_next_retry_time(const StreamState& stream) {
@@ -66,7 +74,7 @@ Task<Status> select_skipped_disks(StreamState& stream, bool may_retry) {
         continue;
       }
       co_return make_error(StatusCode::kUnavailable, "{}, and its entries were not stored: {}",
-                           disk->fold_failure.error, status);
+                           missing_object_message, status);
     }
   }
   co_return Status();
@@ -77,7 +85,8 @@ Status check_skipped_entries(const FoldCut& cut) {
     const OwnedDisk& disk = *disk_cut.disk;
     const SequenceNumber safe_sequence =
         std::max(get_stored_sequence(disk.record.value), disk.fold_failure.copy.last_sequence);
-    if (is_skipped(disk) && disk_cut.last_sequence > safe_sequence) return disk.fold_failure.error;
+    if (is_skipped(disk) && disk_cut.last_sequence > safe_sequence)
+      return {disk.fold_failure.error.code(), missing_object_message};
   }
   return {};
 }

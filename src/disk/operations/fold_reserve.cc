@@ -1,5 +1,7 @@
 #include "disk/operations/fold_reserve.h"
 
+#include <spdlog/spdlog.h>
+
 #include <set>
 
 #include "base/safety_rule.h"
@@ -59,11 +61,11 @@ Task<Status> wait_for_folds_of_failed_owners(ServerContext& context) {
                               co_await find_unrecovered_disk(context));
     if (!name) break;
     if (context.runtime.get_monotonic_time() >= deadline) {
-      co_return make_error(StatusCode::kFailedPrecondition,
-                           "the cluster is full, and the last writes of '{}' need its remaining "
-                           "space, since their server failed; retry once they are folded, or free "
-                           "space",
-                           *name);
+      // The disk may belong to another project than the caller's.
+      spdlog::warn("refusing a change to leave space for the unfolded writes of disk={}", *name);
+      co_return absl::FailedPreconditionError(
+          "the cluster is full, and the last writes of a disk need its remaining space, since "
+          "their server failed; retry once they are folded, or free space");
     }
     co_await sleep_for(poll_interval);
   }

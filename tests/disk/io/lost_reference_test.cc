@@ -40,6 +40,23 @@ TEST_F(LostReferenceTest, PartialWriteToALostBlockNamesItsDisk) {
   EXPECT_TRUE(status.has_unavailable_disks);
 }
 
+// On full devices, the entries of "damaged" cannot be stored, so every fold fails.
+TEST_F(LostReferenceTest, ErrorOfAnotherDisksFoldDoesNotNameTheDamagedDisk) {
+  destroy_copies();
+  ASSERT_OK(write_text(attach(0, "damaged").value(), "patch"));
+  for (size_t index = 0; index < node_count; ++index) {
+    simulator::SimulatedDisk& device = get_host(index).get_disk();
+    device.get_options().capacity_bytes = device.get_used_bytes();
+  }
+  run_for(5s);
+  const std::string error = fold_disk("intact").ToString();
+  EXPECT_THAT(error, testing::HasSubstr("needs a missing object"));
+  EXPECT_THAT(error, testing::Not(testing::HasSubstr("damaged")));
+  EXPECT_THAT(fold_disk("damaged").ToString(), testing::HasSubstr("disk 'damaged:"));
+  EXPECT_THAT(run(get_node(0).call(get_service(0).get_status())).wait_reasons,
+              testing::Contains(testing::HasSubstr("disk 'damaged:")));
+}
+
 TEST_F(LostReferenceTest, PartialWriteToALostBlockStopsNoOtherFold) {
   destroy_copies();
   ASSERT_OK(write_text(attach(0, "damaged").value(), "patch"));

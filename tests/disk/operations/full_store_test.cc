@@ -274,7 +274,8 @@ Status fold_after_commands(const Command& command) {
   while (refusal.ok()) refusal = command(cluster, index++);
   VARVE_RETURN_IF_ERROR(cluster.fold_disk("kept"));
   VARVE_RETURN_IF_ERROR(cluster.check_contents(DiskCluster::node_count - 1, "kept", text));
-  EXPECT_THAT(refusal.message(), testing::HasSubstr("the last writes of 'kept'"));
+  EXPECT_THAT(refusal.message(), testing::HasSubstr("the last writes of a disk"));
+  EXPECT_THAT(refusal.message(), testing::Not(testing::HasSubstr("kept")));
   return command(cluster, index);
 }
 
