@@ -30,7 +30,7 @@ std::string format_latency(uint64_t duration_ns) {
 }
 
 std::string format_throttling(const disk::DiskActivity& activity) {
-  const std::string text = fmt::format("{:.0f}%", 100 * activity.throttled_fraction());
+  std::string text = fmt::format("{:.0f}%", 100 * activity.throttled_fraction());
   if (activity.history_quota_state() == disk::DiskActivity::UNRESTRICTED) return text;
   return fmt::format("{} (history quota: {})", text,
                      api::get_quota_state_name(activity.history_quota_state()));
@@ -99,7 +99,7 @@ std::vector<TableRow> format_activity_rows(const admin::Disk& disk) {
   const disk::DiskActivity& activity = disk.activity();
   const auto format_load = [](double iops, uint64_t bytes_per_second,
                               const disk::LatencyPercentiles& latency) {
-    const std::string text =
+    std::string text =
         fmt::format("{:.0f} IOPS, {}/s", std::ceil(iops), format_size(bytes_per_second));
     if (latency.p99_ns() == 0) return text;
     return fmt::format("{}, p50 {}, p99 {}", text, format_latency(latency.p50_ns()),
