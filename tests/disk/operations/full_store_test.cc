@@ -271,7 +271,12 @@ Status fold_after_commands(const Command& command) {
   cluster.fill_devices(1536 * kibibyte);
   Status refusal;
   uint64_t index = 0;
-  while (refusal.ok()) refusal = command(cluster, index++);
+  while (refusal.ok()) {
+    while (command(cluster, index++).ok()) continue;
+    // The stores free some space after a burst of puts, so the first refusal is not final.
+    cluster.run_for(1min);
+    refusal = command(cluster, index++);
+  }
   VARVE_RETURN_IF_ERROR(cluster.fold_disk("kept"));
   VARVE_RETURN_IF_ERROR(cluster.check_contents(DiskCluster::node_count - 1, "kept", text));
   EXPECT_THAT(refusal.message(), testing::HasSubstr("the last writes of a disk"));
