@@ -88,7 +88,11 @@ TEST(LogSafetyRuleTest, AcknowledgesOnlyAtThreeCopies) {
 }
 
 TEST(LogSafetyRuleTest, SyncsBeforeAcknowledging) {
-  expect_rule_is_necessary("log.sync_before_acknowledging", "have lost their data", [] {
+  // The unsynced frames that survive decide how the loss of acknowledged batches shows.
+  const std::string loss_pattern =
+      "[0-9]] have lost their data|batches of stream_id=[0-9]+ are missing|"
+      "is below acknowledged_count";
+  expect_rule_is_necessary("log.sync_before_acknowledging", loss_pattern, [] {
     // A power loss can keep every unsynced write of a holder, so one attempt proves little.
     for (size_t entry_count = 30; entry_count < 46; ++entry_count) {
       TestStream stream;
