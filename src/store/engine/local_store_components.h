@@ -70,7 +70,8 @@ struct LocalStore::Components {
   const LocalStoreOptions options;
   StoreFiles files;
   DeviceScheduler device;
-  PackTable table{files};
+  const std::shared_ptr<PackTable> shared_table = std::make_shared<PackTable>(files);
+  PackTable& table = *shared_table;
   IndexState index_state;
   IndexWriter index_writer{options, files, table, index_state};
   IndexReader index_reader{options, files, table, index_state};

@@ -152,9 +152,9 @@ Task<Status> Sweeper::sweep_keys(std::shared_ptr<SweepFilters> filters, KeyRange
     std::ranges::transform(samples_, job.rank_limits.begin(), &KeySample::get_rank_limit);
     const uint64_t generation = index_state_.generation;
     const uint64_t last_key = job.snapshot.range.last_key;
-    const Result<SweepFindings> findings =
-        co_await index_state_.helpers.run_job([job = std::move(job), &table = table_]() mutable {
-          return run_sweep_job(std::move(job), table);
+    const Result<SweepFindings> findings = co_await index_state_.helpers.run_job(
+        [job = std::move(job), table = table_.shared_from_this()]() mutable {
+          return run_sweep_job(std::move(job), *table);
         });
     // The next snapshot waits for the rebuild of the damaged index.
     if (generation == index_state_.generation) index_state_.check_read(findings.status());

@@ -328,8 +328,9 @@ Task<Status> IndexWriter::flush_memtable() {
     for (auto index = range.get_first_partition(); index <= range.get_last_partition(); ++index) {
       entry_count += state_.frozen_memtable->get_entry_count(index);
     }
-    RunSource source = [memtable = state_.frozen_memtable, range, this](RunWriter& writer) {
-      return copy_memtable(*memtable, range, table_, writer);
+    RunSource source = [memtable = state_.frozen_memtable, range,
+                        table = table_.shared_from_this()](RunWriter& writer) {
+      return copy_memtable(*memtable, range, *table, writer);
     };
     VARVE_CO_ASSIGN_OR_RETURN(auto run,
                               co_await write_run(shard_index, entry_count, std::move(source)));
@@ -406,9 +407,8 @@ Task<Status> IndexWriter::replace_runs(IndexRuns inputs) {
   };
   uint64_t entry_count = 0;
   for (const auto& run : inputs) entry_count += run->get_reader()->get_entry_count();
-  RunSource source = [readers = list_readers(inputs), this](RunWriter& writer) {
-    return merge_runs(readers, table_, writer);
-  };
+  RunSource source = [readers = list_readers(inputs), table = table_.shared_from_this()](
+                         RunWriter& writer) { return merge_runs(readers, *table, writer); };
   auto output = co_await write_run(shard_index, entry_count, std::move(source));
   state_.check_read(output.status());
   VARVE_CO_RETURN_IF_ERROR(output.status());

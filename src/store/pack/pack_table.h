@@ -4,6 +4,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <memory>
 #include <set>
 #include <shared_mutex>
 
@@ -72,8 +73,9 @@ Result<PackStates> decode_pack_states(ByteSpan payload);
 // while this table says that its location is live, and a deleted location never becomes live
 // again within a process. Closed packs are saved in groups; losing a saved state revives only
 // objects whose bytes are still in a pack.
-// Thread: owned by the store's loop, except for erase_deleted.
-class PackTable {
+// Thread: owned by the store's loop, except for erase_deleted. A job on a helper loop shares the
+// ownership, since it outlives a store that fails to start.
+class PackTable : public std::enable_shared_from_this<PackTable> {
  public:
   explicit PackTable(StoreFiles& files) : files_(files) {}
 
