@@ -15,14 +15,14 @@ constexpr uint64_t disk_size = 8 * write_size;
 
 class RemovalScenario {
  public:
-  explicit RemovalScenario(store::BlockLayout layout)
-      : cluster_(/*seed=*/1, /*node_count=*/6, layout) {
+  explicit RemovalScenario(store::BlockLayout layout, uint64_t size_bytes = disk_size)
+      : cluster_(/*seed=*/1, /*node_count=*/6, layout), contents_(Buffer::allocate(size_bytes)) {
     cluster_.run_for(10s);
     EXPECT_OK(cluster_.run(cluster_.check_health()));
     admin::Change change;
     admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
     disk.set_name("a");
-    disk.set_size_bytes(disk_size);
+    disk.set_size_bytes(size_bytes);
     EXPECT_OK(cluster_.run(cluster_.apply_change(change)));
     for (std::byte& value : contents_) {
       value = std::byte(cluster_.get_random().draw_between(0, 255));
@@ -93,7 +93,7 @@ class RemovalScenario {
     std::map<size_t, simulator::SimulatedDisk::Snapshot> snapshots;
     for (const size_t index : {3, 4})
       snapshots[index] = cluster_.get_host(index).get_disk().take_snapshot();
-    VARVE_RETURN_IF_ERROR(cluster_.run(write_disk(0, disk_size, mebibyte)));
+    VARVE_RETURN_IF_ERROR(cluster_.run(write_disk(0, contents_.size(), mebibyte)));
     for (size_t index = 0; index < cluster_.get_node_count(); ++index)
       cluster_.get_host(index).kill();
     for (const auto& [index, snapshot] : snapshots) roll_back_store(index, snapshot);
@@ -105,7 +105,7 @@ class RemovalScenario {
       cluster_.start_node_if_stopped(cluster_.get_host(5));
     }
     cluster_.run_for(30s);
-    return cluster_.run(run_with_timeout(1min, verify_disk(1, disk_size)));
+    return cluster_.run(run_with_timeout(1min, verify_disk(1, contents_.size())));
   }
 
   // Leaves the log of the node as it is.
@@ -122,7 +122,7 @@ class RemovalScenario {
   }
 
   NodeCluster cluster_;
-  Buffer contents_ = Buffer::allocate(disk_size);
+  Buffer contents_;
 };
 
 class NodeRemovalTest : public testing::TestWithParam<store::BlockLayout>, public RemovalScenario {
@@ -208,9 +208,10 @@ TEST_P(NodeRemovalTest, DeadServerNeedsNoForceAfterTheRestartOfAnotherNode) {
   expect_disk_is_intact(3, 2 * mebibyte);
 }
 
+// Each large write selects a random stripe group, which may lack one of the three nodes.
 TEST_P(RemovalAfterRollbacksTest, KeepsAnUnfoldedLargeWrite) {
   expect_rule_is_necessary("control.removal_awaits_unverified_writes", "store node has", [] {
-    return RemovalScenario(GetParam()).remove_node_after_two_rollbacks();
+    return RemovalScenario(GetParam(), 24 * mebibyte).remove_node_after_two_rollbacks();
   });
 }
 
