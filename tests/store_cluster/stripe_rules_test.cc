@@ -167,6 +167,8 @@ TEST(StripeRulesTest, PutDoesNotRelyOnARetiredStripeAfterRestarts) {
 
 TEST(StripeRulesTest, CollectorWhoseListIsRemovedDropsNothing) {
   const auto revive_blocks = [](StripeCluster& cluster, const auto& blocks, GcEpoch /*epoch*/) {
+    // The collector lists its other groups meanwhile, and would end if one showed the next epoch.
+    cluster.run_for(1s);
     EXPECT_EQ(cluster.count_drop_lists(), 1);
     const GcEpoch next_epoch = cluster.begin_epoch();
     cluster.run_for(15s);
