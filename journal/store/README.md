@@ -58,6 +58,7 @@ Generated by `scripts/index-journal`.
 | [A third loss was counted as the first, and the health was `ok`](bugs/empty-node-completes-repair.md) | 2027-01-09 | fixed |
 | [A repaired loss after an ended outage stopped expiry](bugs/ended-outage-stops-expiry.md) | 2027-01-09 | fixed |
 | [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | fixed |
+| [A failed start freed the pack table under an index job](bugs/failed-start-frees-pack-table.md) | 2027-01-10 | fixed |
 | [Failed starts used up the pack numbers](bugs/failed-starts-use-up-pack-numbers.md) | 2027-01-09 | fixed |
 | [Small reads of a fragmented write took gigabytes](bugs/fragmented-reads-exhaust-memory.md) | 2027-01-09 | fixed |
 | [A full cluster with three repaired losses stopped expiring](bugs/full-cluster-counts-as-outage.md) | 2027-01-09 | fixed |
