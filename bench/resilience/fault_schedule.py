@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -127,23 +128,40 @@ def create_schedule(seed: int, node_count: int) -> list[Fault]:
                    *draw_overloads(generator, node_count)])
 
 
-def may_disks_wait(faults: list[Fault], seconds: float) -> bool:
-    """Returns whether docs/guarantees.md lets a disk wait for a fault to end, at that time."""
-    faults = [fault for fault in faults
-              if fault.start_seconds <= seconds and fault.kind != "throttle_stores"]
-    down_member_ids = {
-        node_id for fault in faults for node_id in fault.node_ids
+def collect_node_ids(faults: Iterable[Fault]) -> set[int]:
+    return {node_id for fault in faults for node_id in fault.node_ids}
+
+
+def lacks_etcd_quorum(started_faults: list[Fault], seconds: float) -> bool:
+    node_ids = collect_node_ids(
+        fault for fault in started_faults
         if (fault.target in ("etcd", "machine") or fault.kind == "drop_large_packets")
-        and node_id <= ETCD_MEMBER_COUNT and seconds < fault.get_end_seconds() + START_SECONDS}
-    faults = [fault for fault in faults if fault.target in ("node", "network", "machine")]
+        and seconds < fault.get_end_seconds() + START_SECONDS)
+    return sum(node_id <= ETCD_MEMBER_COUNT for node_id in node_ids) > 2
+
+
+def may_service_wait(started_faults: list[Fault], seconds: float, port_fault_kind: str) -> bool:
+    """For the log or the store. port_fault_kind is the fault that blocks its port."""
+    faults = [fault for fault in started_faults if fault.target in ("node", "machine")
+              or fault.kind in ("drop_large_packets", port_fault_kind)]
     outages = [fault for fault in faults if seconds < fault.get_end_seconds() + (
         START_SECONDS if fault.kind in RECOVERY_SECONDS else 0)]
     # A node that had restarted or lost data when an outage began cannot replace the missing one.
     first_seconds = min((fault.start_seconds for fault in outages), default=math.inf)
-    restarts = [fault for fault in faults if fault.kind in RECOVERY_SECONDS
-                and first_seconds < fault.get_end_seconds() + RECOVERY_SECONDS[fault.kind]]
-    node_ids = {node_id for fault in outages + restarts for node_id in fault.node_ids}
-    return len(down_member_ids) > 2 or len(node_ids) > 2
+    crashes = [fault for fault in faults if fault.kind in RECOVERY_SECONDS
+               and first_seconds < fault.get_end_seconds() + RECOVERY_SECONDS[fault.kind]]
+    down_ids, crashed_ids = collect_node_ids(outages), collect_node_ids(crashes)
+    awaits_crashed_node = len(crashed_ids) > 2 and not crashed_ids.isdisjoint(down_ids)
+    awaits_repair = any(fault.kind in ("wipe", "roll_back") for fault in crashes)
+    return (len(down_ids) > 2 or awaits_crashed_node
+            or (awaits_repair and len(down_ids | crashed_ids) > 2))
+
+
+def may_disks_wait(faults: list[Fault], seconds: float) -> bool:
+    """Returns whether docs/guarantees.md lets a disk wait for a fault to end, at that time."""
+    faults = [fault for fault in faults if fault.start_seconds <= seconds]
+    return lacks_etcd_quorum(faults, seconds) or any(
+        may_service_wait(faults, seconds, kind) for kind in ("block_log_port", "block_store_port"))
 
 
 def list_allowed_waits(faults: list[Fault]) -> list[tuple[float, float]]:

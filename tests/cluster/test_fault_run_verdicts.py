@@ -78,8 +78,16 @@ def test_stall_of_a_resent_write_starts_at_its_first_send(outcome):
     ([Fault(0, 5, "wipe", "node", [1, 2]), Fault(30, 9, "pause", "node", [3])], [(30, 39)]),
     ([Fault(0, 5, "kill", "etcd", [1, 2]), Fault(2, 9, "drop_large_packets", "network", [3]),
       Fault(20, 5, "kill", "etcd", [1, 2]), Fault(20, 5, "partition", "machine", [6])], [(2, 8)]),
-    ([Fault(0, 9, "throttle_stores", "network", [1, 2, 3]), Fault(1, 5, "kill", "node", [1])], [])],
-    ids=["minorities", "three", "in_turn", "restarted", "folded", "lost", "etcd", "bound"])
+    ([Fault(0, 9, "throttle_stores", "network", [1, 2, 3]), Fault(1, 5, "kill", "node", [1])], []),
+    ([Fault(0, 5, "kill", "node", [1, 2]), Fault(9, 9, "pause", "node", [3])], []),
+    ([Fault(0, 5, "kill", "node", [1, 2, 3]), Fault(9, 9, "pause", "node", [4])], [(0, 8)]),
+    ([Fault(0, 5, "kill", "node", [1, 2, 3]), Fault(9, 9, "pause", "node", [3])],
+     [(0, 8), (9, 18)]),
+    ([Fault(0, 9, "pause", "node", [1, 2]), Fault(0, 9, "block_nbd_port", "network", [3]),
+      Fault(0, 9, "block_control_port", "network", [4]),
+      Fault(0, 9, "block_server_port", "network", [5])], [])],
+    ids=["minorities", "three", "in_turn", "restarted", "folded", "lost", "etcd", "bound",
+         "two_restarted", "other_paused", "restarted_paused", "other_ports"])
 def test_schedule_allows_waits_only_without_a_quorum(faults, expected_waits):
     assert list_allowed_waits(faults) == expected_waits
 
@@ -88,4 +96,4 @@ def test_schedule_allows_waits_only_without_a_quorum(faults, expected_waits):
 def test_stall_limit_applies_to_most_of_a_schedule(node_count):
     for seed in range(10):
         waits = list_allowed_waits(create_schedule(seed, node_count))
-        assert sum(end - start for start, end in waits) < 0.4 * DURATION_SECONDS
+        assert sum(end - start for start, end in waits) < 0.33 * DURATION_SECONDS
