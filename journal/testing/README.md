@@ -49,6 +49,7 @@ Generated by `scripts/index-journal`.
 | [The test of concurrent removals expected two to succeed at once](bugs/concurrent-removals-expect-two.md) | 2027-01-10 | fixed |
 | [A test waited for an etcd leader that it had removed](bugs/etcdctl-waits-for-removed-leader.md) | 2027-01-09 | fixed |
 | [The fault run passed with stalls of 108 s](bugs/fault-run-ignores-stalls.md) | 2027-01-09 | fixed |
+| [A test assumed that the log fills a pipe](bugs/pipe-was-not-full.md) | 2027-01-10 | fixed |
 | [Two rule tests passed without their rules](bugs/rule-tests-passed-without-their-rules.md) | 2027-01-10 | fixed |
 | [The simulation's liveness phase ignored the advice of a refusal](bugs/simulated-operator-ignores-refusal.md) | 2027-01-09 | fixed |
 | [The simulated loss of etcd kept a node off that its recovery needed](bugs/simulated-recovery-keeps-its-host-off.md) | 2027-01-10 | fixed |

@@ -26,6 +26,13 @@ int redirect_standard_error_to_pipe() {
   return ends[0];
 }
 
+// The log's own writes can leave enough of the pipe's last page free for a crash report.
+void redirect_standard_error_to_full_pipe() {
+  const std::string bytes(::fcntl(redirect_standard_error_to_pipe(), F_GETPIPE_SZ), ' ');
+  VARVE_CHECK(::write(STDERR_FILENO, bytes.data(), bytes.size()) == std::ssize(bytes),
+              "short write");
+}
+
 void read_until_dropped_lines_are_reported() {
   const int descriptor = redirect_standard_error_to_pipe();
   start_log_and_write_lines(500'000);
@@ -51,8 +58,9 @@ TEST(BackgroundLogDeathTest, FullPipeDropsLinesAndCountsThem) {
 }
 
 TEST(BackgroundLogDeathTest, FullPipeDoesNotKeepACrashedProcessAlive) {
-  EXPECT_EXIT((redirect_standard_error_to_pipe(), start_log_and_write_lines(100'000), std::abort()),
-              testing::KilledBySignal(SIGALRM), "");
+  EXPECT_EXIT(
+      (redirect_standard_error_to_full_pipe(), start_log_and_write_lines(100'000), std::abort()),
+      testing::KilledBySignal(SIGALRM), "");
 }
 
 }  // namespace
