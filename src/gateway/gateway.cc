@@ -64,12 +64,17 @@ void Gateway::keep_connections(UringRuntime& runtime, std::string keeper_name,
         floors_.set_recovering(true);
         resumed_sessions_.spawn(resume_session(std::move(socket), std::move(link)));
       },
+      [this](std::unique_ptr<Socket> socket, const exports::AttachmentName& name,
+             SharedDescriptor device_file) {
+        if (vhost_server_)
+          vhost_server_->resume_connection(std::move(socket), name, std::move(device_file));
+      },
       [this] {
         origins_.end_recovery();
         floors_.set_recovering(false);
       });
   if (Result<VhostDirectory> directory = VhostDirectory::find(address_); directory.ok())
-    vhost_server_.emplace(VhostFrontEnd::Services{router_, origins_, floors_},
+    vhost_server_.emplace(VhostFrontEnd::Services{router_, origins_, floors_}, *keeper_,
                           *std::move(directory));
 }
 

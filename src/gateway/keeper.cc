@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/units.h"
+#include "gateway/device_file.h"
 #include "gateway/keeper_protocol.h"
 #include "gateway/replay_buffer.h"
 #include "runtime/uring_queue.h"
@@ -37,6 +38,12 @@ SharedDescriptor accept_gateway(int listener, const std::vector<KeptConnection>&
 bool has_waiting_gateway(int listener) {
   pollfd entry{.fd = listener, .events = POLLIN};
   return ::poll(&entry, 1, 0) > 0;
+}
+
+// Its hypervisor must reconnect, and pass the guest's memory to the next gateway.
+bool is_running_device(const KeptConnection& connection) {
+  const std::optional<DeviceRecord> device = read_device_file(*connection.memory_file);
+  return device && !device->is_stopped;
 }
 
 // Waits for an event, and drops the connections that have ended. It drops none before
@@ -98,6 +105,7 @@ Status run_keeper(int listener) {
     } else if (errno != EMFILE && errno != ECONNRESET) {
       // ECONNRESET says that the gateway has left a message unread, and precedes its last ones.
       gateway = nullptr;
+      std::erase_if(connections, is_running_device);
       half_close_deadline = std::chrono::steady_clock::now() + half_close_timeout;
     }
   } while (gateway != nullptr || !connections.empty() || has_waiting_gateway(listener));

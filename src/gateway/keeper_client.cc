@@ -70,11 +70,12 @@ uint64_t get_socket_cookie(const FileDescriptor& socket) {
 }  // namespace
 
 KeeperClient::KeeperClient(UringRuntime& runtime, std::string name,
-                           ConnectionHandler resume_connection,
+                           ConnectionHandler resume_connection, DeviceHandler resume_device,
                            std::function<void()> end_resumption)
     : runtime_(runtime),
       name_(std::move(name)),
       resume_connection_(std::move(resume_connection)),
+      resume_device_(std::move(resume_device)),
       end_resumption_(std::move(end_resumption)) {
   tasks_.spawn(maintain_keeper());
   tasks_.spawn(release_unused_memory());
@@ -83,14 +84,18 @@ KeeperClient::KeeperClient(UringRuntime& runtime, std::string name,
 std::unique_ptr<KeptLink> KeeperClient::keep_connection(Socket& socket,
                                                         std::unique_ptr<ReplayBuffer> buffer) {
   auto link = std::make_unique<KeptLink>(runtime_, socket, std::move(buffer));
-  unsent_links_.push_back(*link);
-  has_unsent_link_.notify_all();
+  keep_socket(link->get_kept_socket());
   return link;
+}
+
+void KeeperClient::keep_socket(KeptSocket& socket) {
+  unsent_sockets_.push_back(socket);
+  has_unsent_socket_.notify_all();
 }
 
 Task<> KeeperClient::wait_until_connections_are_kept() {
   const MonotonicTime deadline = runtime_.get_monotonic_time() + 2 * retry_delay;
-  while (!unsent_links_.empty() && co_await has_sent_link_.wait_until(deadline)) {
+  while (!unsent_sockets_.empty() && co_await has_sent_socket_.wait_until(deadline)) {
   }
 }
 
@@ -145,13 +150,18 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
   }
   // Each failed attempt may have given the keeper this gateway's own connections.
   std::set<uint64_t> served_cookies;
-  for (const auto* links : {&kept_links_, &unsent_links_}) {
-    for (const KeptLink& link : *links)
-      served_cookies.insert(get_socket_cookie(*link.get_descriptor()));
+  for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
+    for (const KeptSocket& socket : *sockets)
+      served_cookies.insert(get_socket_cookie(*socket.connection.socket));
   }
   for (KeptConnection& connection : connections) {
     if (!served_cookies.insert(get_socket_cookie(*connection.socket)).second) continue;
     std::unique_ptr<Socket> transport = adopt_socket(runtime_, std::move(connection.socket));
+    if (std::optional<DeviceRecord> device = read_device_file(*connection.memory_file)) {
+      if (device->is_stopped)
+        resume_device_(std::move(transport), device->name, std::move(connection.memory_file));
+      continue;
+    }
     // Its end would pass for a close by the client, which may still reconnect.
     if (ReplayBuffer::read_session_state(*connection.memory_file) == SessionState::ended) continue;
     auto buffer = ReplayBuffer::reopen(std::move(connection.memory_file));
@@ -160,7 +170,7 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
       continue;
     }
     auto link = std::make_unique<KeptLink>(runtime_, *transport, *std::move(buffer));
-    kept_links_.push_back(*link);
+    track_kept_socket(link->get_kept_socket());
     resume_connection_(std::move(transport), std::move(link));
   }
   end_resumption_();
@@ -170,12 +180,10 @@ Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
 // Never stops waiting for a running keeper.
 Task<> KeeperClient::send_connections(SharedDescriptor keeper) {
   while (true) {
-    while (unsent_links_.empty()) co_await has_unsent_link_.wait();
-    const KeptLink& link = unsent_links_.front();
-    if (send_kept_connection(*keeper,
-                             {link.get_descriptor(), link.get_buffer().get_memory_file()})) {
-      kept_links_.splice(kept_links_.end(), unsent_links_, unsent_links_.begin());
-      has_sent_link_.notify_all();
+    while (unsent_sockets_.empty()) co_await has_unsent_socket_.wait();
+    if (send_kept_connection(*keeper, unsent_sockets_.front().connection)) {
+      kept_sockets_.splice(kept_sockets_.end(), unsent_sockets_, unsent_sockets_.begin());
+      has_sent_socket_.notify_all();
     } else {
       co_await sleep_for(10ms);
     }
@@ -190,7 +198,7 @@ Task<Status> KeeperClient::wait_until_ended(SharedDescriptor keeper) {
 }
 
 Task<Status> KeeperClient::use_keeper() {
-  unsent_links_.splice(unsent_links_.end(), kept_links_);
+  unsent_sockets_.splice(unsent_sockets_.end(), kept_sockets_);
   VARVE_CO_ASSIGN_OR_RETURN(const SharedDescriptor keeper, connect_to_keeper());
   TaskGroup sender;
   sender.spawn(send_connections(keeper));
@@ -206,18 +214,25 @@ Task<> KeeperClient::maintain_keeper() {
   }
 }
 
+std::vector<ReplayBuffer*> KeeperClient::list_buffers() const {
+  std::vector<ReplayBuffer*> buffers;
+  for (const auto* sockets : {&kept_sockets_, &unsent_sockets_}) {
+    for (const KeptSocket& socket : *sockets) {
+      if (socket.buffer != nullptr) buffers.push_back(socket.buffer);
+    }
+  }
+  return buffers;
+}
+
 // Returns true if memory remains to be released.
 bool KeeperClient::release_memory_until(MonotonicTime deadline) {
   uint64_t allocated_size = 0;
-  for (const auto* links : {&kept_links_, &unsent_links_}) {
-    for (const KeptLink& link : *links) allocated_size += link.get_buffer().get_allocated_size();
-  }
-  for (const auto* links : {&kept_links_, &unsent_links_}) {
-    for (const KeptLink& link : *links) {
-      const uint64_t retained_size = allocated_size > max_idle_memory_size ? 0 : max_idle_area_size;
-      while (link.get_buffer().release_unused_memory(retained_size)) {
-        if (runtime_.get_monotonic_time() >= deadline) return true;
-      }
+  const std::vector<ReplayBuffer*> buffers = list_buffers();
+  for (const ReplayBuffer* buffer : buffers) allocated_size += buffer->get_allocated_size();
+  const uint64_t retained_size = allocated_size > max_idle_memory_size ? 0 : max_idle_area_size;
+  for (ReplayBuffer* buffer : buffers) {
+    while (buffer->release_unused_memory(retained_size)) {
+      if (runtime_.get_monotonic_time() >= deadline) return true;
     }
   }
   return false;
@@ -227,9 +242,7 @@ bool KeeperClient::release_memory_until(MonotonicTime deadline) {
 Task<> KeeperClient::release_unused_memory() {
   while (true) {
     co_await sleep_for(memory_release_interval);
-    for (const auto* links : {&kept_links_, &unsent_links_}) {
-      for (const KeptLink& link : *links) link.get_buffer().end_usage_period();
-    }
+    for (ReplayBuffer* buffer : list_buffers()) buffer->end_usage_period();
     while (release_memory_until(runtime_.get_monotonic_time() + 200us)) co_await sleep_for(2ms);
   }
 }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "gateway/keeper_protocol.h"
+#include "gateway/device_file.h"
 #include "gateway/kept_link.h"
 
 namespace varve::gateway {
@@ -11,14 +11,19 @@ class KeeperClient {
  public:
   // The link refers to the socket.
   using ConnectionHandler = std::function<void(std::unique_ptr<Socket>, std::unique_ptr<KeptLink>)>;
+  using DeviceHandler = std::function<void(std::unique_ptr<Socket>, exports::AttachmentName,
+                                           SharedDescriptor device_file)>;
 
-  // resume_connection gets the connections of the previous gateway that had the same name, and
-  // end_resumption is called after the last one.
+  // resume_connection and resume_device get the connections of the previous gateway that had the
+  // same name, and end_resumption is called after the last one.
   KeeperClient(UringRuntime& runtime, std::string name, ConnectionHandler resume_connection,
-               std::function<void()> end_resumption);
+               DeviceHandler resume_device, std::function<void()> end_resumption);
 
   // socket is about to enter the transmission phase. It is kept until the link is destroyed.
   std::unique_ptr<KeptLink> keep_connection(Socket& socket, std::unique_ptr<ReplayBuffer> buffer);
+  void keep_socket(KeptSocket& socket);
+  // The same for a socket that resume_device has got, which the keeper already holds.
+  void track_kept_socket(KeptSocket& socket) { kept_sockets_.push_back(socket); }
   // Gives up after a moment, since a gateway serves without a keeper too.
   Task<> wait_until_connections_are_kept();
 
@@ -30,18 +35,20 @@ class KeeperClient {
   Task<Status> wait_until_ended(SharedDescriptor keeper);
   Task<Status> use_keeper();
   Task<> maintain_keeper();
+  std::vector<ReplayBuffer*> list_buffers() const;
   bool release_memory_until(MonotonicTime deadline);
   Task<> release_unused_memory();
 
   UringRuntime& runtime_;
   const std::string name_;
   const ConnectionHandler resume_connection_;
+  const DeviceHandler resume_device_;
   const std::function<void()> end_resumption_;
   std::vector<pid_t> started_pids_;
-  IntrusiveList<KeptLink> kept_links_;
-  IntrusiveList<KeptLink> unsent_links_;
-  Condition has_unsent_link_;
-  Condition has_sent_link_;
+  IntrusiveList<KeptSocket> kept_sockets_;
+  IntrusiveList<KeptSocket> unsent_sockets_;
+  Condition has_unsent_socket_;
+  Condition has_sent_socket_;
   TaskGroup tasks_;
 };
 

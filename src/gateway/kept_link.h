@@ -1,13 +1,20 @@
 #pragma once
 
 #include "gateway/client_link.h"
+#include "gateway/keeper_protocol.h"
 #include "runtime/uring_runtime.h"
 
 namespace varve::gateway {
 
+// A socket that the keeper holds while this object exists.
+struct KeptSocket : ListHook {
+  KeptConnection connection;
+  ReplayBuffer* buffer = nullptr;  // Null for a vhost-user connection.
+};
+
 // The link of a connection that outlasts this process. The kernel moves the bytes directly between
 // the socket and the buffer's shared memory. Thread: the event loop of runtime.
-class KeptLink final : public ClientLink, public ListHook {
+class KeptLink final : public ClientLink {
  public:
   // socket belongs to runtime.
   KeptLink(UringRuntime& runtime, Socket& socket, std::unique_ptr<ReplayBuffer> buffer);
@@ -18,7 +25,7 @@ class KeptLink final : public ClientLink, public ListHook {
   Task<Status> send_output() override;
   bool is_client_end_open() const override;
 
-  const SharedDescriptor& get_descriptor() const { return descriptor_; }
+  KeptSocket& get_kept_socket() { return kept_socket_; }
   // True if the connection has ended in both directions, or has failed.
   bool is_closed() const { return has_event(0); }
 
@@ -29,6 +36,7 @@ class KeptLink final : public ClientLink, public ListHook {
   const SharedDescriptor descriptor_;
   const int socket_number_ = descriptor_->get_number();
   const bool allows_deferred_input_ = runtime_.get_deferred_input().register_socket(*descriptor_);
+  KeptSocket kept_socket_{{}, {descriptor_, get_buffer().get_memory_file()}, &get_buffer()};
 };
 
 }  // namespace varve::gateway

@@ -48,11 +48,13 @@ struct VhostFrontEnd::SessionRecord {
 };
 
 VhostFrontEnd::VhostFrontEnd(Services services, exports::AttachmentName name,
-                             std::unique_ptr<Socket> socket, vhost::InflightRegion region)
+                             std::unique_ptr<Socket> socket, vhost::InflightRegion region,
+                             bool is_resumed)
     : services_(services),
       name_(std::move(name)),
       socket_(std::move(socket)),
       origin_(ClientOrigin::identify_peer(socket_->get_peer_address())),
+      is_resumed_(is_resumed),
       device_(get_uring_runtime(services.router), get_socket_descriptor(*socket_),
               std::move(region), name_.format(), *this) {}
 
@@ -62,9 +64,9 @@ VhostFrontEnd::SessionRecord& VhostFrontEnd::get_record() const {
 }
 
 // The device does not read its socket while it waits for the disk.
-Task<Status> VhostFrontEnd::run() {
+Task<Status> VhostFrontEnd::run(vhost::Device::StateHandler record_state) {
   nbd::FirstResult reason;
-  reason.spawn(device_.run());
+  reason.spawn(device_.run(std::move(record_state)));
   reason.spawn(wait_for_hangup());
   co_return co_await reason.wait_for_status();
 }
@@ -81,14 +83,20 @@ bool VhostFrontEnd::is_client_connected() const {
 }
 
 Future<Status> VhostFrontEnd::refresh_size() {
-  if (!device_.can_announce_size()) {
-    const Future<Status> refusal;
-    refusal.set_value(
-        absl::FailedPreconditionError("the hypervisor has opened no vhost-user channel for a new "
-                                      "size; migrate or restart the VM"));
-    return refusal;
+  if (device_.can_announce_size())
+    return attachment_ != nullptr ? attachment_->replace_connection()
+                                  : exports::make_ready_future();
+  if (is_resumed_ && device_.get_requests().has_started_queues()) {
+    // The channel ended with the earlier gateway, and only a new connection has another.
+    socket_->shutdown();
+    return exports::make_ready_future();
   }
-  return attachment_ != nullptr ? attachment_->replace_connection() : exports::make_ready_future();
+  const Future<Status> refusal;
+  refusal.set_value(absl::FailedPreconditionError(
+      is_resumed_ ? "the VM has not run since the gateway restarted; resume it first"
+                  : "the hypervisor has opened no vhost-user channel for a new size; migrate or "
+                    "restart the VM"));
+  return refusal;
 }
 
 Task<Status> VhostFrontEnd::open_disk() {

@@ -21,13 +21,14 @@ class VhostFrontEnd final : private FrontEnd, private vhost::Disk {
     ClientFloors& floors;
   };
 
+  // is_resumed says that the hypervisor opened socket with an earlier gateway.
   VhostFrontEnd(Services services, exports::AttachmentName name, std::unique_ptr<Socket> socket,
-                vhost::InflightRegion region);
+                vhost::InflightRegion region, bool is_resumed);
   VhostFrontEnd(const VhostFrontEnd&) = delete;
   ~VhostFrontEnd() { close_disk(); }
 
   // Returns when the connection must close, with the reason.
-  Task<Status> run();
+  Task<Status> run(vhost::Device::StateHandler record_state);
   bool is_client_connected() const;
   // Asks the owner for the disk's size, and tells the guest if that has grown.
   Future<Status> refresh_size();
@@ -60,6 +61,7 @@ class VhostFrontEnd final : private FrontEnd, private vhost::Disk {
   const exports::AttachmentName name_;
   const std::unique_ptr<Socket> socket_;
   const ClientOrigin origin_;
+  const bool is_resumed_;
   vhost::Device device_;
   std::unique_ptr<GatewayAttachment> attachment_;
   nbd::FlushHistory flushes_;

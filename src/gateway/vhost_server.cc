@@ -3,10 +3,13 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include "runtime/uring_socket.h"
+
 namespace varve::gateway {
 
-VhostServer::VhostServer(VhostFrontEnd::Services services, VhostDirectory directory)
-    : services_(services), directory_(std::move(directory)) {
+VhostServer::VhostServer(VhostFrontEnd::Services services, KeeperClient& keeper,
+                         VhostDirectory directory)
+    : services_(services), keeper_(keeper), directory_(std::move(directory)) {
   for (const exports::AttachmentName& name : directory_.list_names()) {
     if (const Status status = listen_for(name); !status.ok())
       spdlog::error("cannot serve export={} by vhost-user reason=\"{}\"", name.format(), status);
@@ -65,32 +68,60 @@ Status VhostServer::listen_for(const exports::AttachmentName& name) {
   return {};
 }
 
-// The former connection ends first, since a hypervisor that returns has the same inflight region.
 Task<> VhostServer::accept_connections(Endpoint& endpoint) {
   while (true) {
     Result<std::unique_ptr<Socket>> socket = co_await endpoint.listener->accept();
     if (!socket.ok()) co_return;
-    if (endpoint.front_end != nullptr && endpoint.front_end->is_client_connected()) {
-      spdlog::warn("refusing a second hypervisor of export={} peer={}", endpoint.name.format(),
-                   (*socket)->get_peer_address());
-      continue;
-    }
-    endpoint.connection_task.cancel_all();
-    endpoint.connection_task.spawn(serve_connection(endpoint, *std::move(socket)));
+    start_connection(endpoint, *std::move(socket), nullptr);
   }
 }
 
-Task<> VhostServer::serve_connection(Endpoint& endpoint, std::unique_ptr<Socket> socket) {
-  Result<vhost::InflightRegion> region = vhost::InflightRegion::create();
-  Status status = region.status();
-  if (region.ok()) {
-    VhostFrontEnd front_end(services_, endpoint.name, std::move(socket), *std::move(region));
-    endpoint.front_end = &front_end;
-    const absl::Cleanup remove_front_end = [&endpoint] { endpoint.front_end = nullptr; };
-    status = co_await front_end.run();
+void VhostServer::resume_connection(std::unique_ptr<Socket> socket,
+                                    const exports::AttachmentName& name,
+                                    SharedDescriptor device_file) {
+  const auto entry = endpoints_.find(directory_.get_socket_path(name));
+  if (entry != endpoints_.end())
+    start_connection(entry->second, std::move(socket), std::move(device_file));
+}
+
+// The former connection ends first, since a hypervisor that returns has the same inflight region.
+void VhostServer::start_connection(Endpoint& endpoint, std::unique_ptr<Socket> socket,
+                                   SharedDescriptor former_device_file) {
+  if (endpoint.front_end != nullptr && endpoint.front_end->is_client_connected()) {
+    return spdlog::warn("refusing a second hypervisor of export={} peer={}", endpoint.name.format(),
+                        socket->get_peer_address());
   }
+  endpoint.connection_task.cancel_all();
+  endpoint.connection_task.spawn(
+      serve_connection(endpoint, std::move(socket), std::move(former_device_file)));
+}
+
+Task<> VhostServer::serve_connection(Endpoint& endpoint, std::unique_ptr<Socket> socket,
+                                     SharedDescriptor former_device_file) {
+  const Status status =
+      co_await run_front_end(endpoint, std::move(socket), std::move(former_device_file));
   spdlog::info("closed the vhost-user connection of export={} reason=\"{}\"",
                endpoint.name.format(), status);
+}
+
+Task<Status> VhostServer::run_front_end(Endpoint& endpoint, std::unique_ptr<Socket> socket,
+                                        SharedDescriptor former_device_file) {
+  const bool is_resumed = former_device_file != nullptr;
+  KeptSocket kept_socket{{}, {get_socket_descriptor(*socket), std::move(former_device_file)}};
+  SharedDescriptor& device_file = kept_socket.connection.memory_file;
+  if (is_resumed) {
+    keeper_.track_kept_socket(kept_socket);
+  } else {
+    VARVE_CO_ASSIGN_OR_RETURN(device_file, create_device_file(endpoint.name));
+    keeper_.keep_socket(kept_socket);
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(vhost::InflightRegion region, vhost::InflightRegion::create());
+  VhostFrontEnd front_end(services_, endpoint.name, std::move(socket), std::move(region),
+                          is_resumed);
+  endpoint.front_end = &front_end;
+  const absl::Cleanup remove_front_end = [&endpoint] { endpoint.front_end = nullptr; };
+  co_return co_await front_end.run(
+      [&device_file](bool is_stopped) { set_device_stopped(*device_file, is_stopped); });
 }
 
 }  // namespace varve::gateway

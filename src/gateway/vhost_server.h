@@ -1,16 +1,22 @@
 #pragma once
 
+#include "gateway/keeper_client.h"
 #include "gateway/vhost_directory.h"
 #include "gateway/vhost_front_end.h"
 
 namespace varve::gateway {
 
 // A vhost-user socket for each named attachment in a VhostDirectory. A socket serves one hypervisor
-// at a time. Thread: the event loop of the router, which is a UringRuntime.
+// at a time. QEMU 7.2 stops reconnecting once the connection of a stopped device has ended, so the
+// keeper passes such a connection to the next gateway.
+// Thread: the event loop of the router, which is a UringRuntime.
 class VhostServer {
  public:
   // Listens for the names that directory already has.
-  VhostServer(VhostFrontEnd::Services services, VhostDirectory directory);
+  VhostServer(VhostFrontEnd::Services services, KeeperClient& keeper, VhostDirectory directory);
+
+  void resume_connection(std::unique_ptr<Socket> socket, const exports::AttachmentName& name,
+                         SharedDescriptor device_file);
 
   // Both succeed if there is nothing to do. A socket that is in use is not removed.
   Task<Status> add_socket(std::string export_name);
@@ -29,9 +35,16 @@ class VhostServer {
 
   Status listen_for(const exports::AttachmentName& name);
   Task<> accept_connections(Endpoint& endpoint);
-  Task<> serve_connection(Endpoint& endpoint, std::unique_ptr<Socket> socket);
+  // former_device_file is null for a new connection.
+  void start_connection(Endpoint& endpoint, std::unique_ptr<Socket> socket,
+                        SharedDescriptor former_device_file);
+  Task<> serve_connection(Endpoint& endpoint, std::unique_ptr<Socket> socket,
+                          SharedDescriptor former_device_file);
+  Task<Status> run_front_end(Endpoint& endpoint, std::unique_ptr<Socket> socket,
+                             SharedDescriptor former_device_file);
 
   const VhostFrontEnd::Services services_;
+  KeeperClient& keeper_;
   const VhostDirectory directory_;
   std::map<std::filesystem::path, Endpoint> endpoints_;  // By the path of the socket.
 };

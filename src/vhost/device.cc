@@ -49,6 +49,11 @@ std::string serialize_payload(const T& value) {
   return std::string(to_string_view(get_object_bytes(value)));
 }
 
+bool begins_start(MessageType type) {
+  return type == MessageType::set_features || type == MessageType::get_inflight_file ||
+         type == MessageType::set_inflight_file || type == MessageType::set_memory_table;
+}
+
 void signal_event(const SharedDescriptor& event) {
   if (event != nullptr) ::eventfd_write(event->get_number(), 1);
 }
@@ -64,10 +69,14 @@ Device::Device(UringRuntime& runtime, SharedDescriptor socket, InflightRegion re
       region_(std::move(region)),
       requests_(std::in_place, region_.get_contents(), log_, disk) {}
 
-Task<Status> Device::run() {
+Task<Status> Device::run(StateHandler record_state) {
   while (true) {
+    record_state(!is_started_);
+    co_await poll_descriptor(runtime_, socket_, POLLIN);
+    record_state(false);
     VARVE_CO_ASSIGN_OR_RETURN(Message message, co_await receive_message(runtime_, socket_));
     const MessageHeader header = message.header;
+    is_started_ |= begins_start(header.type);
     VARVE_CO_ASSIGN_OR_RETURN(std::optional<Reply> reply,
                               co_await handle_message(std::move(message)));
     // QEMU 7.2 can reconnect without negotiating the acknowledgements again.
@@ -261,7 +270,8 @@ Task<Device::Response> Device::stop_queue(Message message) {
   queue->kick_task.cancel_all();
   VARVE_CO_ASSIGN_OR_RETURN(const std::optional<uint16_t> next_index,
                             co_await requests_->stop_queue(state.index));
-  if (!requests_->has_started_queues()) log_.set_bitmap({});
+  is_started_ = requests_->has_started_queues();
+  if (!is_started_) log_.set_bitmap({});
   state.value = next_index.value_or(0);
   co_return Reply{serialize_payload(state)};
 }

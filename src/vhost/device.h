@@ -23,12 +23,16 @@ class Disk : public RequestHandler {
 // The back end of one vhost-user connection: a virtio block device. Thread: the loop of runtime.
 class Device {
  public:
+  // A stopped device is between two messages, and has no state that the hypervisor will not send
+  // again, except for the back end's channel and the error events.
+  using StateHandler = std::function<void(bool is_stopped)>;
+
   // name is for the log. disk outlives the device.
   Device(UringRuntime& runtime, SharedDescriptor socket, InflightRegion region, std::string name,
          Disk& disk);
 
   // Serves the connection until it ends or the hypervisor violates the protocol.
-  Task<Status> run();
+  Task<Status> run(StateHandler record_state);
 
   // Both are valid until Disk::close_disk.
   RequestTable& get_requests() { return *requests_; }
@@ -74,6 +78,8 @@ class Device {
   const std::string name_;
   Disk& disk_;
   uint64_t features_ = 0;
+  // From the first message of a start until the last queue has stopped.
+  bool is_started_ = false;
   uint64_t disk_size_bytes_ = 0;
   SharedDescriptor back_end_channel_;
   std::shared_ptr<const GuestMemory> memory_ = std::make_shared<GuestMemory>();

@@ -8,6 +8,7 @@ import select
 import struct
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -258,27 +259,44 @@ def boot_guest(cluster):
         yield guest, gateway_path, path
 
 
-def test_guest_resumes_after_a_restart_during_its_pause(cluster):
+def pause_guest(cluster, gateway_path, path):
+    """Returns once the gateway's event loop has recorded the stop, which follows its reply."""
+    run_monitor_command(path, "stop")
+    cluster.run("vhost", "add", os.readlink(f"{path}.name"), "--gateway", gateway_path)
+
+
+def grow_disk(cluster, guest, gateway_path):
+    cluster.run("disk", "resize", "vm", "--size", 256 * MEBIBYTE)
+    cluster.run("disk", "reconnect", "vm", "--gateway", gateway_path)
+    wait_until(lambda: guest.run_command("cat /sys/block/vda/size")[-1] == str(256 * 2048),
+               "the guest had the new size")
+
+
+def test_guest_outlasts_restarts_during_and_after_its_pause(cluster):
     with boot_guest(cluster) as (guest, gateway_path, path):
-        run_monitor_command(path, "stop")
-        restart_gateway(cluster, gateway_path)
-        time.sleep(8)  # QEMU reconnects every second, and does not show it.
+        pause_guest(cluster, gateway_path, path)
+        for _ in range(2):
+            restart_gateway(cluster, gateway_path)
         run_monitor_command(path, "cont")
         guest.run_command("echo data > /file; sync")
+        restart_gateway(cluster, gateway_path)
+        guest.run_command("echo more >> /file; sync")
         guest.shut_down()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="KI-84")
-def test_guest_that_is_resumed_while_its_gateway_is_down_continues(cluster):
-    with boot_guest(cluster) as (guest, gateway_path, path):
-        run_monitor_command(path, "stop")
+def test_guest_that_is_resumed_while_its_gateway_is_down_continues_and_grows(cluster):
+    with boot_guest(cluster) as (guest, gateway_path, path), ThreadPoolExecutor() as executor:
+        pause_guest(cluster, gateway_path, path)
         cluster.gateways[gateway_path].kill()
+        cluster.gateways[gateway_path].wait()
         sequence = cluster.get_disk_info("vm")["last_sequence"]
-        run_monitor_command(path, "cont")
+        resumption = executor.submit(run_monitor_command, path, "cont")
+        time.sleep(2)  # The monitor awaits the next gateway, and does not show it.
         restart_gateway(cluster, gateway_path)
-        guest.start_command("echo data > /file; sync")
-        wait_until(lambda: cluster.get_disk_info("vm")["last_sequence"] > sequence,
-                   "the guest had written", timeout=15)
+        resumption.result()
+        guest.run_command("echo data > /file; sync; mkdir /sys; mount -t sysfs sysfs /sys")
+        assert cluster.get_disk_info("vm")["last_sequence"] > sequence
+        grow_disk(cluster, guest, gateway_path)
 
 
 def test_guest_outlasts_crashes_and_sees_its_disk_grow(cluster):
@@ -295,10 +313,7 @@ def test_guest_outlasts_crashes_and_sees_its_disk_grow(cluster):
         expected_hashes = guest.run_command("sha256sum /data/*")
         assert guest.run_command(HASH_FILES) == expected_hashes
 
-        cluster.run("disk", "resize", "vm", "--size", 256 * MEBIBYTE)
-        cluster.run("disk", "reconnect", "vm", "--gateway", gateway_path)
-        wait_until(lambda: guest.run_command("cat /sys/block/vda/size")[-1] == str(256 * 2048),
-                   "the guest had the new size")
+        grow_disk(cluster, guest, gateway_path)
         guest.run_command("dd if=/bin/busybox of=/dev/vda bs=1M seek=255 count=1 conv=fsync; "
                           "rm /data/*; sync; fstrim /")
         guest.shut_down()

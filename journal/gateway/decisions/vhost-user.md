@@ -25,6 +25,10 @@ An independent tester found that the first version **hung QEMU for good** if the
 (its commit 6eaf0e6, of May 2024, fixes that). It reconnects, skips the negotiation, and awaits an acknowledgement that the gateway had not agreed to. The gateway now always acknowledges, which cures the hang but not the rest (KI-84).
 Closing such a connection, so that QEMU would start afresh, failed: the handler never returns.
 
+KI-84 is fixed by never letting QEMU see the end of a stopped device's connection. The keeper holds it, and the next gateway continues it, since QEMU sends the features, memory, queues and inflight region again at each start.
+Only the back end's channel is lost, so `disk reconnect` closes such a connection once the device runs. The keeper drops a running device's connection at once: if it held that too, a pause during the outage would block the monitor and then fail in the same way.
+A gateway that is killed within the few messages of a start or stop can still trigger QEMU's bug. The first test did so in one of two runs on a loaded machine, by killing it between its last reply and the record of the stop.
+
 ## Cost
 
 One disk of a plaintext five-node cluster, on eight reserved cores of a busy VM. The driver of the tests alternated with `qemu-img bench` over NBD, three runs each, on 16 MiB. Cells are µs of CPU time per request, in the order of the runs.
