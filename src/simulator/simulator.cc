@@ -1,13 +1,28 @@
 #include "simulator/simulator.h"
 
+#include <absl/strings/numbers.h>
+
+#include <cstdlib>
+
 #include "base/checksum.h"
 #include "base/compression.h"
 
 namespace varve::simulator {
 
+namespace {
+
+// Gives a test with a fixed seed another schedule, as any change of the code does.
+uint64_t get_seed_offset() {
+  uint64_t offset = 0;
+  const char* const text = std::getenv("VARVE_SEED_OFFSET");
+  return text != nullptr && absl::SimpleAtoi(text, &offset) ? offset : 0;
+}
+
+}  // namespace
+
 Simulator::Simulator(uint64_t seed)
-    : EventQueue(seed),
-      seed_(seed),
+    : EventQueue(seed + get_seed_offset()),
+      seed_(seed + get_seed_offset()),
       network_(*this),
       etcd_(*this),
       driver_(add_host("driver").get_runtime()),
