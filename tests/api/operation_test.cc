@@ -69,13 +69,16 @@ TEST(IdempotencyTest, ResumedOperationAppliesNoStepAgain) {
           cluster.schedule_after(0s, [&] { cluster.get_host(0).kill(); });
           return CommitFault::lose_request;
         });
-    cluster.call(replay);  // Its response need not wait for that commit.
+    // The response need not wait for that commit.
+    const TestResponse first_response = cluster.call(replay);
     cluster.run_for(20s);
     EXPECT_EQ(count, 2);
-    const int last_sequence = cluster.expect_success(move_to_node(replay, 1))["last_sequence"];
-    return last_sequence == 1
-               ? Status()
-               : make_error(StatusCode::kInternal, "last_sequence={}", last_sequence);
+    const nlohmann::json body = cluster.expect_success(move_to_node(replay, 1));
+    if (const int last_sequence = body["last_sequence"]; last_sequence != 1)
+      return make_error(StatusCode::kInternal, "last_sequence={}", last_sequence);
+    EXPECT_THAT(first_response, testing::AnyOf(HasStatus(0), HasStatus(200)));
+    if (first_response.status == 200) EXPECT_EQ(first_response.body, body);
+    return Status();
   });
 }
 

@@ -64,13 +64,15 @@ TEST_P(Lz4BlockEncoderTest, EncodesEveryPeriodAsAboutOneMatch) {
 
 // This covers every length of literals and of a match, and every distance to the block's ends.
 TEST_P(Lz4BlockEncoderTest, EncodesZerosAroundLiteralsOfEverySizeAndPosition) {
+  // The last encoder, for AVX2, keeps fewer samples, so it can find a run later.
+  const size_t max_overhead = GetParam() + 1 == encoders_.size() ? 96 : 64;
   for (size_t size = 0; size <= block_size; ++size) {
     for (const size_t offset : {size_t{0}, block_size - size, (block_size - size) / 2}) {
       Block block{};
       fill_randomly(std::span(block).subspan(offset, size));
       const size_t encoded_size = encode_and_verify(block);
-      if (size + 96 <= max_block_encoding_size)
-        ASSERT_LE(encoded_size, size + 96) << "size=" << size << " offset=" << offset;
+      if (size + max_overhead <= max_block_encoding_size)
+        ASSERT_LE(encoded_size, size + max_overhead) << "size=" << size << " offset=" << offset;
     }
   }
 }

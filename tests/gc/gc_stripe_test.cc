@@ -414,9 +414,16 @@ TEST(GcStripeTest, PagedMarksFreeADeadStripeAlsoWhileANodeIsDown) {
   }
 }
 
+struct PartitionedCycle {
+  bool is_nearly_full = true;
+  bool restarts_node = true;
+  // Requests to the collector's peers then fail only by their timeouts.
+  bool is_partition_silent = false;
+  GcRequests requests = {};
+};
+
 // One collector reaches too few members, and retries after most others have finished.
-bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool restarts_node,
-                          const GcRequests& requests = {}) {
+GcSummary run_partitioned_cycle(StripedGcCluster& cluster, const PartitionedCycle& options) {
   // A peer of that collector may retry its own stripe too. With two, most nodes would be retrying.
   std::vector<NodeId> ids = cluster.get_store_ids();
   std::ranges::partition(ids, [&](NodeId id) {
@@ -426,26 +433,27 @@ bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool r
   for (const NodeId id : ids) {
     uint64_t& capacity_bytes = cluster.get_store_host(id).get_disk().get_options().capacity_bytes;
     const store::StoreUsage usage = cluster.find_store(id)->get_usage();
-    if (is_nearly_full) capacity_bytes = (usage.capacity_bytes - usage.available_bytes) * 3 / 2;
+    if (options.is_nearly_full)
+      capacity_bytes = (usage.capacity_bytes - usage.available_bytes) * 3 / 2;
   }
   bool may_finish_marking = false;
   cluster.stream_markers[StreamId{1}] = [&]() -> Task<Status> {
     while (!may_finish_marking) co_await sleep_for(1ms);
     co_return Status();
   };
-  const auto cycle = cluster.start_call(cluster.get_coordinator().run_cycles(requests, true));
+  const auto cycle =
+      cluster.start_call(cluster.get_coordinator().run_cycles(options.requests, true));
   cluster.run_for(5s);
-  if (restarts_node) {
+  if (options.restarts_node) {
     cluster.get_store_host(ids[2]).kill();
     EXPECT_OK(cluster.restart_node(ids[2]));
     cluster.run_for(5s);
   }
-  // Otherwise the timeouts of the first pass use up the time for retries, and only retries are cut.
-  cluster.get_network().get_options().connect_timeout = 10ms;
+  if (!options.is_partition_silent) cluster.get_network().get_options().connect_timeout = 10ms;
   for (const NodeId id : std::span(ids).subspan(1, 3)) {
     simulator::Host &collector = cluster.get_store_host(ids[0]), &peer = cluster.get_store_host(id);
     cluster.get_network().partition(collector, peer);
-    cluster.get_network().reset_connections({&collector, &peer});
+    if (!options.is_partition_silent) cluster.get_network().reset_connections({&collector, &peer});
   }
   may_finish_marking = true;
   const GcSummary summary = cluster.run(cycle.wait_for_value()).value().last_summary();
@@ -454,16 +462,24 @@ bool is_cycle_ended_early(StripedGcCluster& cluster, bool is_nearly_full, bool r
   EXPECT_FALSE(summary.warnings().empty());
   EXPECT_EQ(find_immediate_reason({}, {.summary = summary}, {}, false),
             summary.has_ended_early() ? "free_space" : "");
-  return summary.has_ended_early();
+  return summary;
 }
 
 TEST(GcStripeTest, OnlyADisturbedCycleOnNearlyFullNodesEndsWithoutItsSlowestCollectors) {
   for (const auto& [is_nearly_full, restarts_node] :
        {std::pair(true, true), std::pair(true, false), std::pair(false, true)}) {
     StripedGcCluster cluster;
-    EXPECT_EQ(is_cycle_ended_early(cluster, is_nearly_full, restarts_node),
+    EXPECT_EQ(run_partitioned_cycle(cluster, {is_nearly_full, restarts_node}).has_ended_early(),
               is_nearly_full && restarts_node);
   }
+}
+
+// The timeouts of the collector's first pass use up its time for retries.
+TEST(GcStripeTest, CycleEndsAlthoughACollectorIsInASilentPartition) {
+  StripedGcCluster cluster;
+  const Duration start_time = cluster.get_time();
+  run_partitioned_cycle(cluster, {.is_partition_silent = true});
+  EXPECT_LT((cluster.get_time() - start_time) / 1s, 45);
 }
 
 TEST(GcStripeTest, CycleDoesNotEndEarlyWithoutAutomaticCollection) {
@@ -472,8 +488,7 @@ TEST(GcStripeTest, CycleDoesNotEndEarlyWithoutAutomaticCollection) {
   StripedGcCluster cluster(options);
   GcRequests requests;
   requests.set_collection_revision(1);
-  EXPECT_FALSE(
-      is_cycle_ended_early(cluster, /*is_nearly_full=*/true, /*restarts_node=*/true, requests));
+  EXPECT_FALSE(run_partitioned_cycle(cluster, {.requests = requests}).has_ended_early());
 }
 
 TEST(GcStripeTest, NodeThatReturnsDuringTheCollectionOfStripesIsSwept) {

@@ -107,9 +107,11 @@ TEST_F(UringSocketTest, CancelledOperationsReleaseTheirBuffersAndDescriptors) {
     EXPECT_EQ(run(run_with_timeout(5ms, pair.client->send({buffer}))).code(), expected_code);
     EXPECT_EQ(run(run_with_timeout(5ms, listener->accept())).status().code(), expected_code);
   }
-  for (int attempt_count = 0; attempt_count < 1000 && !buffer.is_unique(); ++attempt_count)
+  const auto is_released = [&] {
+    return buffer.is_unique() && count_open_descriptors() == initial_descriptor_count;
+  };
+  for (int attempt_count = 0; attempt_count < 10'000 && !is_released(); ++attempt_count)
     run_for(5ms);
-  run_for(20ms);
   EXPECT_TRUE(buffer.is_unique());
   EXPECT_EQ(count_open_descriptors(), initial_descriptor_count);
 }

@@ -305,9 +305,9 @@ TEST(WrongClockTest, WitnessKeepsThePeriodOfAStoppedNodeWhoseTimeWasWrong) {
 
 TEST(WrongClockTest, FrozenNodeCausesNoRefusalForDisksOfOtherNodes) {
   WrongClockCluster cluster;
-  cluster.write_twice();
   // Any node may have created the disk, which counts as a write for a few seconds.
   cluster.run_for(15s);
+  cluster.write_twice();
   const WallTime pause_time = cluster.get_wall_time();
   cluster.get_host(4).pause();
   cluster.run_for(20s);

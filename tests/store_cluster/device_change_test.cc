@@ -9,6 +9,10 @@ namespace {
 constexpr NodeId victim_id{2};
 using Directories = std::vector<std::string>;
 
+const Directories all_directories{"/data/store", "/b", "/c"};
+const std::vector<Directories> directory_sets{all_directories, {"/b"},       {"/c"},
+                                              {"/data/store"}, {"/b", "/c"}, all_directories};
+
 // Three store nodes, which hold every object.
 class DeviceCluster : public StoreCluster {
  public:
@@ -39,9 +43,7 @@ TEST(DeviceChangeTest, KeepsObjectsOfDevicesThatWereUsedWithoutEachOther) {
   expect_rule_is_necessary("store.changed_devices_skip_reserved_ids", "different stores", [] {
     DeviceCluster cluster(/*reserved_pack_id_count=*/4096);
     StoreCluster::Objects objects;
-    const Directories all{"/data/store", "/b", "/c"};
-    for (const Directories& directories :
-         std::vector<Directories>{all, {"/b"}, {"/c"}, {"/data/store"}, {"/b", "/c"}, all}) {
+    for (const Directories& directories : directory_sets) {
       // Each start begins a pack, so sets that continue at similar ids collide.
       for (int count = 0; count < 4; ++count) {
         VARVE_RETURN_IF_ERROR(cluster.restart_with(directories));
@@ -52,6 +54,28 @@ TEST(DeviceChangeTest, KeepsObjectsOfDevicesThatWereUsedWithoutEachOther) {
     }
     return cluster.check_repair(objects);
   });
+}
+
+// No other node has these objects, so repair cannot hide a loss.
+TEST(DeviceChangeTest, KeepsLastCopiesOnDevicesThatWereUsedWithoutEachOther) {
+  DeviceCluster cluster(/*reserved_pack_id_count=*/4096);
+  for (const NodeId id : cluster.get_store_ids()) {
+    if (id != victim_id)
+      cluster.get_network().partition(cluster.get_store_host(victim_id),
+                                      cluster.get_store_host(id));
+  }
+  SimulatedNode& victim = cluster.get_store_node(victim_id);
+  StoreCluster::Objects objects;
+  for (const Directories& directories : directory_sets) {
+    for (int count = 0; count < 4; ++count) {
+      ASSERT_OK(cluster.restart_with(directories));
+      LocalStore& store = *cluster.find_store(victim_id);
+      objects.push_back(cluster.create_objects(1).front());
+      ASSERT_OK(cluster.run(
+          victim.call(store.put({objects.back()}, ObjectClass::block, store.get_epoch()))));
+    }
+  }
+  EXPECT_OK(cluster.check_copy_counts(objects, 1, 1));
 }
 
 TEST(DeviceChangeTest, StartsAfterAThousandChangesOfItsDevices) {

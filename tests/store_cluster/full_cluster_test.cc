@@ -2,6 +2,7 @@
 
 #include "store/placement/space_budget.h"
 #include "store_cluster/stripe_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -172,17 +173,49 @@ TEST(FullClusterTest, FullNodeThatLeavesDoesNotBlockNarrowing) {
   }
 }
 
-TEST(FullClusterTest, FullNodeThatStaysDoesNotBlockNarrowing) {
-  StripeCluster cluster;
+// Other files take all free space of a node, fill_delay after its first put.
+Status narrow_beside_full_node(uint64_t seed, Duration fill_delay) {
+  StripeCluster cluster({.seed = seed});
   const auto blocks = cluster.create_objects(60);
-  ASSERT_OK(cluster.put(blocks));
-  cluster.run_for(2s);  // The node allocates the reserve file that its compaction needs.
+  VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+  cluster.run_for(fill_delay);
   limit_free_space(cluster, NodeId{5}, 0);
   cluster.remove_node(NodeId{6});
   cluster.run_for(70s);
-  ASSERT_TRUE(cluster.get_placement().has_full_nodes());
-  EXPECT_OK(cluster.run_cycle(blocks));
-  EXPECT_OK(cluster.check_redundancy(blocks));
+  EXPECT_TRUE(cluster.get_placement().has_full_nodes());
+  const GcEpoch epoch = cluster.begin_epoch();
+  VARVE_RETURN_IF_ERROR(cluster.try_collect_garbage(epoch, blocks));
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_collection(epoch, blocks).wait_for_value()));
+  return cluster.check_redundancy(blocks);
+}
+
+TEST(FullClusterTest, FullNodeThatStaysDoesNotBlockNarrowing) {
+  EXPECT_OK(narrow_beside_full_node(/*seed=*/1, /*fill_delay=*/2s));
+}
+
+// The seed decides whether the full node has a record to compact.
+TEST(FullClusterTest, NodeThatFillsBeforeItHasAReserveFileDoesNotBlockNarrowing) {
+  expect_known_failure("no space on a disk", [] {
+    for (uint64_t seed = 1; seed <= 24; ++seed)
+      VARVE_RETURN_IF_ERROR(narrow_beside_full_node(seed, /*fill_delay=*/0s));
+    return Status();
+  });
+}
+
+// Three of the four remaining nodes have space for every copy.
+TEST(FullClusterTest, RepairAvoidsANodeThatOtherFilesHaveFilled) {
+  StoreCluster cluster;
+  const auto blocks = cluster.create_objects(600);
+  ASSERT_OK(cluster.put(blocks));
+  cluster.run_for(3s);
+  limit_free_space(cluster, NodeId{2}, 0);
+  cluster.run_for(10s);
+  cluster.remove_node(NodeId{6});
+  cluster.run_for(3min);
+  expect_known_failure("store node 2 is full, and accepts no repair", [&] {
+    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
+    return cluster.check_copy_counts(blocks, copy_count, copy_count + 1);
+  });
 }
 
 void check_return_of_full_node(uint64_t seed) {

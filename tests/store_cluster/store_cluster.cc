@@ -218,12 +218,18 @@ GcEpoch StoreCluster::increment_gc_epoch() {
   return static_cast<GcEpoch>(get_etcd().get_store().get(meta::gc_epoch_key).revision);
 }
 
-void StoreCluster::collect_garbage(GcEpoch epoch, const Objects& live_objects) {
+Status StoreCluster::try_collect_garbage(GcEpoch epoch, const Objects& live_objects) {
   const std::vector<Hash> hashes = collect_hashes(live_objects);
+  Status first_error;
   for (const NodeId id : get_running_store_ids()) {
     const Status status = run(get_store_node(id).call(run_cycle(*find_store(id), epoch, hashes)));
-    EXPECT_TRUE(status.ok() || absl::IsFailedPrecondition(status)) << status;
+    if (!absl::IsFailedPrecondition(status)) first_error.Update(status);
   }
+  return first_error;
+}
+
+void StoreCluster::collect_garbage(GcEpoch epoch, const Objects& live_objects) {
+  EXPECT_OK(try_collect_garbage(epoch, live_objects));
 }
 
 }  // namespace varve::store

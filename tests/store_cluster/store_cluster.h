@@ -96,6 +96,7 @@ class StoreCluster : public SimulatedCluster {
 
   GcEpoch increment_gc_epoch();
   // Sweeps every running node that takes part in the cycle.
+  Status try_collect_garbage(GcEpoch epoch, const Objects& live_objects);
   void collect_garbage(GcEpoch epoch, const Objects& live_objects);
 
  private:

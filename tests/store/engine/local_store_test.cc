@@ -419,15 +419,15 @@ TEST_F(LocalStoreTest, KeepsDiskUseNearTheLiveBytes) {
 }
 
 TEST_F(LocalStoreTest, AdmitsEachClassUpToItsReserve) {
-  options.capacity_limit_bytes = 8 * mebibyte;
-  // A client's metadata may take a sixth of it, which must exceed one batch and one pack's footer.
-  options.metadata_reserve = {0.12, gibibyte};
+  // A client's metadata may take a sixth of its reserve, which must exceed one batch and one pack's
+  // footer.
+  options.capacity_limit_bytes = 32 * mebibyte;
   ASSERT_OK(start());
   uint64_t end = 0;
   for (; !store->get_usage().is_full; end += 16) ASSERT_OK(put(make_number_range(end, end + 16)));
   const uint64_t block_end = fill_store(end, ObjectClass::block);
   const uint64_t metadata_end = fill_store(block_end, ObjectClass::metadata);
-  EXPECT_GT(block_end, end + 100);
+  EXPECT_GT(block_end, end + 400);
   EXPECT_GT(metadata_end, block_end);
   EXPECT_LE(disk.get_used_bytes(), options.capacity_limit_bytes);
   EXPECT_OK(put(numbers));

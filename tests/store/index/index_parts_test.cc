@@ -17,15 +17,19 @@ std::optional<Location> find_location(const Memtable& memtable, const Hash& hash
 
 TEST(BloomFilterTest, HasNoFalseNegativesAndFewFalsePositives) {
   constexpr uint64_t key_count = 100'000;
-  BloomFilter filter(
-      BloomFilter::compute_block_count(key_count, RunLayout::small_run_bits_per_key));
-  for (uint64_t number = 0; number < key_count; ++number) filter.insert(mix_bits(number));
-  uint64_t false_positive_count = 0;
-  for (uint64_t number = 0; number < key_count; ++number) {
-    ASSERT_TRUE(filter.may_contain(mix_bits(number)));
-    false_positive_count += filter.may_contain(mix_bits(key_count + number));
+  for (const auto& [bits_per_key, max_false_positive_ratio] :
+       {std::pair(RunLayout::small_run_bits_per_key, 0.003),
+        std::pair(RunLayout::large_run_bits_per_key, 0.012)}) {
+    BloomFilter filter(BloomFilter::compute_block_count(key_count, bits_per_key));
+    for (uint64_t number = 0; number < key_count; ++number) filter.insert(mix_bits(number));
+    uint64_t false_positive_count = 0;
+    for (uint64_t number = 0; number < key_count; ++number) {
+      ASSERT_TRUE(filter.may_contain(mix_bits(number)));
+      false_positive_count += filter.may_contain(mix_bits(key_count + number));
+    }
+    EXPECT_LT(false_positive_count, key_count * max_false_positive_ratio)
+        << "bits_per_key=" << bits_per_key;
   }
-  EXPECT_LT(false_positive_count, key_count * 3 / 1000);
 }
 
 TEST(FindLowerBoundTest, AgreesWithABinarySearchOnUniformAndClusteredKeys) {
