@@ -1,5 +1,5 @@
 add_executable(store_benchmark EXCLUDE_FROM_ALL store_benchmark.cc)
-target_link_libraries(store_benchmark PRIVATE varve_store_node)
+target_link_libraries(store_benchmark PRIVATE varve_meta_etcd varve_meta_time varve_store_node)
 
 add_executable(local_store_benchmark EXCLUDE_FROM_ALL local_store_benchmark.cc)
 target_link_libraries(local_store_benchmark PRIVATE varve_store_node varve_test_support)

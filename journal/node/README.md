@@ -9,6 +9,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [Devices are members of their node](decisions/devices-as-members.md) | 2027-01-10 | current |
+| [A successor process leaves out a stalled device](decisions/stalled-device.md) | 2027-01-10 | current |
 
 ## Bugs
 

@@ -102,6 +102,20 @@ bool HealthAgent::can_restart_node() const {
   return std::ranges::none_of(reports, blocks_restart) && std::ranges::any_of(reports, is_usable);
 }
 
+std::vector<std::string> HealthAgent::list_excludable_devices(Duration min_stall_duration) const {
+  std::vector<std::string> directories;
+  bool has_long_stall = false;
+  bool has_working_store_device = false;
+  for (const health::DeviceReport& device : devices_.get_reports()) {
+    has_working_store_device |= device.has_store() && health::is_device_working(device);
+    if (!health::is_device_stalled(device) || !device.error().empty()) continue;
+    directories.push_back(device.directory());
+    has_long_stall |= device.has_store() && Duration(device.pending_ns()) >= min_stall_duration;
+  }
+  if (!has_long_stall || !has_working_store_device) directories.clear();
+  return directories;
+}
+
 Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(
     health::ExchangeRequest request) {
   context_.health.set_verdict(health::parse_verdict(request));

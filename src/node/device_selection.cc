@@ -14,7 +14,7 @@ constexpr std::chrono::seconds probe_timeout{30};
 
 }  // namespace
 
-Status DeviceSelection::exclude_failed_devices() {
+Status DeviceSelection::exclude_failed_devices(const std::vector<Path>& stalled_directories) {
   const std::vector<Path> directories = node_.list_device_directories();
   for (const Path& directory : directories) {
     VARVE_ASSIGN_OR_RETURN(DeviceProbe probe, DeviceProbe::start(directory));
@@ -22,6 +22,12 @@ Status DeviceSelection::exclude_failed_devices() {
   }
   const auto deadline = DeviceProbe::Clock::now() + probe_timeout;
   for (const Path& directory : directories) {
+    if (std::ranges::count(stalled_directories, directory) > 0) {
+      exclude_device(directory, fmt::format("the device of '{}' has stalled and is not used; "
+                                            "restart the node once it works, which keeps its data",
+                                            directory.string()));
+      continue;
+    }
     const Status status = probes_.at(directory).wait_for_result(deadline).value_or(make_error(
         StatusCode::kUnavailable, "a write has been pending for {} s", probe_timeout.count()));
     if (status.ok()) continue;

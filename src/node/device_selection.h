@@ -13,8 +13,9 @@ class DeviceSelection {
  public:
   explicit DeviceSelection(NodeConfig node) : configured_node_(node), node_(std::move(node)) {}
 
-  // Also excludes those that are stalled. Fails if no data directory works.
-  Status exclude_failed_devices();
+  // Also excludes those that are stalled, and stalled_directories without waiting for a probe.
+  // Fails if no data directory works.
+  Status exclude_failed_devices(const std::vector<Path>& stalled_directories = {});
   // Fails with fault if that would leave no data directory, or only directories that are new: an
   // empty host must not take the place of one that has the node's data.
   Status exclude_unmounted_device(const Path& directory, const std::string& fault);

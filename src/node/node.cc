@@ -1,5 +1,6 @@
 #include "node/node.h"
 
+#include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
 #include "control/admin_conversions.h"
@@ -472,6 +473,11 @@ Task<Status> Node::wait_for_failure() {
     const meta::NodeRecord* record = membership.find_node(get_id());
     if (record != nullptr && record->is_removed())
       co_return control::make_removed_node_error(get_id());
+    stalled_directories_ = health_agent_->list_excludable_devices(options_.max_device_stall);
+    if (!stalled_directories_.empty()) {
+      co_return make_error(StatusCode::kAborted, "the device of '{}' is stalled",
+                           fmt::join(stalled_directories_, "', '"));
+    }
     co_await membership.wait_for_change(1s);
     const Status error = co_await run_with_timeout(1s, find_recoverable_error());
     if (!absl::IsAborted(error)) {

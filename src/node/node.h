@@ -36,6 +36,8 @@ class Node {
   bool is_etcd_rebuilt() const { return metadata_journal_->requires_restart(); }
   // True if the failure asks for a restart because the left-out device of the log works again.
   bool has_log_device_returned() const { return has_log_device_returned_; }
+  // Not empty if the failure asks for a restart without the devices of these directories.
+  const std::vector<std::string>& get_stalled_directories() const { return stalled_directories_; }
   // For the options of the next process, after such a failure.
   const log::LogHandover& get_log_handover() const { return log_handover_; }
   // Fails if the loop of a role does not respond.
@@ -80,6 +82,7 @@ class Node {
   std::string_view start_phase_;
   bool is_ready_ = false;
   bool has_log_device_returned_ = false;
+  std::vector<std::string> stalled_directories_;
   log::LogHandover log_handover_;
   bool is_log_stopped_ = false;  // Thread: the log's loop.
   std::atomic<MonotonicTime> last_append_time_ =

@@ -31,6 +31,8 @@ struct NodeOptions {
   // A role that an I/O error has stopped restarts the node, but no sooner than this after its
   // start.
   Duration min_restart_uptime{};
+  // A device of the store that stalls for this long restarts the node, if another one works.
+  Duration max_device_stall = Duration::max();
   meta::ClockOptions clock;
   log::LogNodeOptions log;
   store::StoreNodeOptions store;

@@ -22,6 +22,7 @@
 #include "node/metrics_server.h"
 #include "node/node.h"
 #include "node/process_restart.h"
+#include "node/stalled_process.h"
 #include "runtime/combinators.h"
 #include "runtime/loop_thread.h"
 #include "runtime/socket_address.h"
@@ -92,13 +93,15 @@ class NodeProcess {
       : config_(config), devices_(std::move(node)) {}
 
   Status run_process() {
+    const StalledProcess predecessor = get_stalled_process().value_or(StalledProcess());
+    if (predecessor.pid != 0) release_process_memory(predecessor.pid);
     VARVE_RETURN_IF_ERROR(acquire_process_lock());
     VARVE_ASSIGN_OR_RETURN(runtime_, UringRuntime::create());
     meta::EtcdOptions record_options = make_etcd_options(config_.etcd_endpoints, {});
     record_options.key_prefix = fmt::format("/varve/{}.recovery/", config_.cluster_id);
     record_options.required_key.clear();
     VARVE_ASSIGN_OR_RETURN(create_recovery_record_store_, connect_to_etcd(record_options));
-    VARVE_RETURN_IF_ERROR(devices_.exclude_failed_devices());
+    VARVE_RETURN_IF_ERROR(devices_.exclude_failed_devices(predecessor.stalled_directories));
     VARVE_RETURN_IF_ERROR(check_claimed_directories());
     const std::vector<Path> directories = node_.list_device_directories();
     const meta::Seal seal = runtime_->run(
@@ -114,6 +117,8 @@ class NodeProcess {
     VARVE_RETURN_IF_ERROR(runtime_->run(check_empty_store(options.store.local_store)));
     options.recovery_count = recovery_count_;
     options.log.handover = get_log_handover();
+    // The other half remains for the start, before the whole node counts as lost.
+    if (can_replace_stalled_process()) options.max_device_stall = config_.lost_after / 2;
     VARVE_ASSIGN_OR_RETURN(options.listens_on_wildcard, is_own_name_on_loopback(node_.host));
     const std::string metrics_host = options.listens_on_wildcard ? wildcard_host : node_.host;
     VARVE_ASSIGN_OR_RETURN(NodeEnvironment environment, create_environment(options));
@@ -133,9 +138,12 @@ class NodeProcess {
         if (!mark_status.ok()) spdlog::error("event=mark_failed error=\"{}\"", mark_status);
       }
     }
-    if (absl::IsAborted(status) &&
-        (node.is_ready() || node.is_etcd_rebuilt() || node.has_log_device_returned()))
+    if (const auto& stalled = node.get_stalled_directories(); !stalled.empty()) {
+      restart_stalled_process({stalled.begin(), stalled.end()});
+    } else if (absl::IsAborted(status) &&
+               (node.is_ready() || node.is_etcd_rebuilt() || node.has_log_device_returned())) {
       restart_process(node.get_log_handover(), /*extends_backoff=*/!node.has_log_device_returned());
+    }
     flush_log();
     std::_Exit(EXIT_FAILURE);
   }

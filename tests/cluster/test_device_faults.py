@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
-from local_cluster import MEBIBYTE, TIMEOUT, run_program, wait_until
+from local_cluster import MEBIBYTE, TIMEOUT, Node, is_listening, run_program, wait_until
 from nbd_client import NbdClient, read_export
 
 # From linux/ext4.h. Afterwards every operation on the file system fails with EIO.
@@ -138,17 +138,31 @@ def test_node_starts_without_a_frozen_log_device_and_takes_it_back(cluster):
 
 
 @needs_mounts
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="a device that stalls while its node runs makes the whole node lost")
-def test_device_that_stalls_in_a_running_node_is_left_out(cluster):
+@pytest.mark.parametrize("has_log", [False, True])
+def test_device_that_stalls_in_a_running_node_is_left_out(cluster, has_log):
     set_lost_after(cluster, "10s")
-    with add_device(cluster, is_first=False) as device:
+    with add_device(cluster, is_first=has_log) as device:
+        contents = {"a": write_new_disk(cluster, "a")}
+        stalled_process = cluster.nodes[1]
+        stalled_process.is_killed = True  # By its successor.
         run_program("fsfreeze", "--freeze", device.mount_point)
 
         def find_outcome():
             return re.search("is not used|node 1 (is|responds, but still counts as) lost",
                              "; ".join(cluster.get_status()["wait_reasons"]))
         assert wait_until(find_outcome, "the device or its node was given up")[0] == "is not used"
+        wait_until(lambda: is_listening(stalled_process.address), "the successor served")
+        contents["b"] = write_new_disk(cluster, "b")
+        assert read_export(stalled_process.address, "a") == contents["a"]
+        assert not stalled_process.has_exited()
+
+        run_program("fsfreeze", "--unfreeze", device.mount_point)
+        assert stalled_process.has_exited(TIMEOUT)
+        if not has_log:  # Otherwise the successor takes the device back by itself.
+            Node(cluster.get_status()["nodes"][0]).kill()
+            cluster.start()
+        cluster.wait_until_healthy()
+        assert {name: read_export(stalled_process.address, name) for name in contents} == contents
 
 
 @needs_mounts

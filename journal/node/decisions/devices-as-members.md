@@ -46,9 +46,10 @@ The probes of a start run in child processes, because a thread that waits for a 
 **A corrected test.** `AdmitsEachClassUpToItsReserve` failed once a start made one read fewer. Its scenario failed for 41 of 100 seeds before this change, and for 38 after it: a client's sixth of the metadata reserve was about one batch.
 With a reserve of 12% instead of 3% it passes for all 100.
 
+A device that stalls in a running node is [left out by a successor process](stalled-device.md).
+
 ## What is left
 
-- **A device of the store that stalls in a running node** still costs the node (KI-45). Leaving a device out takes a restart, which cannot end while the kernel holds a write. The store must be reopened within the process.
 - **Each change rebuilds the whole index** from the packs' footers, and forgets the deletions since the last compaction, because runs are spread over all devices. On a dense node that may exceed `lost_after`; it was not measured.
   [Most changes now keep it](../../store/decisions/index-through-device-changes.md).
 - The store still infers a replaced directory from the count in its identities, and `confirm_empty` and `superseded` remain.
