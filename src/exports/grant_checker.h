@@ -21,7 +21,7 @@ class GrantUse {
 };
 
 // Tells which disks a client credential may use. No result precedes a completed revocation.
-// Thread: one event loop.
+// A grant that exists but is suspended gives kFailedPrecondition. Thread: one event loop.
 class GrantChecker {
  public:
   virtual ~GrantChecker() = default;

@@ -12,10 +12,14 @@ Status translate_provider_error(const Status& status) {
   return absl::NotFoundError(status.message());
 }
 
-// A failed look-up must not look like a refusal, on which a gateway fails its client.
+// A failed look-up must not look like a refusal, on which a gateway fails its client. A suspended
+// grant refuses only a new attachment, since a gateway takes a refused resumption for a revocation.
 template <typename T>
-Result<T> translate_grant_error(Result<T> result) {
-  return result.ok() ? std::move(result) : absl::UnavailableError(result.status().message());
+Result<T> translate_grant_error(Result<T> result, bool is_new_attachment) {
+  if (result.ok()) return result;
+  const bool is_refusal = is_new_attachment && absl::IsFailedPrecondition(result.status());
+  return Status(is_refusal ? StatusCode::kPermissionDenied : StatusCode::kUnavailable,
+                result.status().message());
 }
 
 }  // namespace
@@ -36,20 +40,23 @@ Task<Result<DiskId>> ExportAccess::authorize_request(exports::AttachRequest requ
   }
   const std::string disk_name = request.export_name.substr(0, request.export_name.find('@'));
   if (thread_.grants == nullptr) co_return make_refusal(disk_name);
-  if (request.resumed_disk_id == DiskId{} && exports::AttachmentName::has_attachment(disk_name)) {
+  const bool is_new = request.resumed_disk_id == DiskId{};
+  if (is_new && exports::AttachmentName::has_attachment(disk_name)) {
     const Result<exports::AttachmentName> name = exports::AttachmentName::parse(disk_name);
     if (!name.ok()) co_return translate_provider_error(name.status());
     request.resumed_disk_id = name->disk_id;
   }
   if (request.resumed_disk_id != DiskId{}) {
-    VARVE_CO_ASSIGN_OR_RETURN(const bool is_granted,
-                              translate_grant_error(co_await thread_.grants->may_resume(
-                                  peer_.name, request.resumed_disk_id)));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const bool is_granted,
+        translate_grant_error(
+            co_await thread_.grants->may_resume(peer_.name, request.resumed_disk_id), is_new));
     if (is_granted) co_return request.resumed_disk_id;
   } else {
     VARVE_CO_ASSIGN_OR_RETURN(
         const DiskId disk_id,
-        translate_grant_error(co_await thread_.grants->find_granted_disk(peer_.name, disk_name)));
+        translate_grant_error(co_await thread_.grants->find_granted_disk(peer_.name, disk_name),
+                              is_new));
     if (disk_id != DiskId{}) co_return disk_id;
   }
   co_return make_refusal(disk_name);
@@ -82,7 +89,8 @@ Task<Result<exports::ExportInfo>> ExportAccess::describe_export(std::string expo
 Task<Result<std::vector<std::string>>> ExportAccess::list_exports() const {
   if (peer_.role != rpc::PeerRole::client) co_return co_await thread_.provider.list_exports();
   if (thread_.grants == nullptr) co_return std::vector<std::string>();
-  co_return translate_grant_error(co_await thread_.grants->list_granted_names(peer_.name));
+  co_return translate_grant_error(co_await thread_.grants->list_granted_names(peer_.name),
+                                  /*is_new_attachment=*/false);
 }
 
 }  // namespace varve::nbd

@@ -201,7 +201,7 @@ def test_forced_recovery_suspends_grants_until_it_is_confirmed():
 
         assert any("recover --confirm" in warning for warning in cluster.get_status()["warnings"])
         assert "recover --confirm" in cluster.run("cluster", "gc", check=False).stderr
-        with pytest.raises(nbd.Error), cluster.open_nbd(bundle, "web"):
+        with pytest.raises(nbd.Error, match="policy"), cluster.open_nbd(bundle, "web"):
             pass
         cluster.run("cluster", "recover", "--confirm")
         with cluster.open_nbd(bundle, "web") as disk:
