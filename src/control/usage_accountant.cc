@@ -96,8 +96,6 @@ void add_recorded_reads(disk::DiskCounters& counters, const disk::DiskRecord& re
   counters.set_epoch(record.epoch());
   counters.set_read_count(record.read_count());
   counters.set_read_bytes(record.read_bytes());
-  counters.set_earlier_read_count(record.read_count());
-  counters.set_earlier_read_bytes(record.read_bytes());
 }
 
 // Completes the samples, which have only their records, and applies them to the ledgers.

@@ -36,13 +36,17 @@ uint64_t compute_checksum(const DiskSample& sample) {
   return compute_hash(to_bytes(bytes)).get_word(0);
 }
 
-void count_reads(disk::DiskUsageRow& row, const disk::DiskCounters& counters) {
-  // A former owner may not know yet that it is fenced.
-  if (counters.epoch() < row.sampled_epoch()) return;
+void count_reads(disk::DiskUsageRow& row, const disk::DiskRecord& record,
+                 const disk::DiskCounters& counters) {
+  // A former owner may not know yet that it is fenced, and record may lack a later one's takeover.
+  // The next sample then counts the reads.
+  if (counters.epoch() != record.epoch() || counters.epoch() < row.sampled_epoch()) return;
   // After a takeover, the disk's counters continue from its record, which can precede the sample.
-  if (counters.epoch() > row.sampled_epoch() && is_rule_enforced("control.usage_follows_epochs")) {
-    row.set_sampled_read_count(std::min(row.sampled_read_count(), counters.earlier_read_count()));
-    row.set_sampled_read_bytes(std::min(row.sampled_read_bytes(), counters.earlier_read_bytes()));
+  const auto takeover =
+      std::ranges::upper_bound(record.takeovers(), row.sampled_epoch(), {}, &disk::Takeover::epoch);
+  if (takeover != record.takeovers().end() && is_rule_enforced("control.usage_follows_epochs")) {
+    row.set_sampled_read_count(std::min(row.sampled_read_count(), takeover->read_count()));
+    row.set_sampled_read_bytes(std::min(row.sampled_read_bytes(), takeover->read_bytes()));
   }
   disk::UsageTotals increase;
   increase.set_read_count(subtract_saturating(counters.read_count(), row.sampled_read_count()));
@@ -60,7 +64,7 @@ void update_row(disk::DiskUsageRow& row, const DiskSample& sample) {
   if (!sample.activity) return;
   const disk::DiskActivity& activity = *sample.activity;
   const disk::DiskCounters& counters = activity.counters();
-  count_reads(row, counters);
+  count_reads(row, record, counters);
   disk::UsageTotals& totals = *row.mutable_totals();
   totals.set_write_count(std::max(totals.write_count(), counters.write_count()));
   totals.set_written_bytes(std::max(totals.written_bytes(), counters.written_bytes()));

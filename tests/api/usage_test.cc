@@ -2,7 +2,6 @@
 
 #include "api/api_cluster.h"
 #include "nbd/nbd_client.h"
-#include "support/known_failure.h"
 
 namespace varve::api {
 namespace {
@@ -136,10 +135,27 @@ TEST_F(UsageTest, CountsReadsOfASuccessorThatHasReleasedTheDisk) {
   cluster_.read_blocks(*client, 3);
   cluster_.run(client->disconnect());
   cluster_.run_for(30s);
-  const json count = cluster_.get_usage()["read_requests"];
-  expect_known_failure("read_requests=20", [&] {
-    return count == 23 ? Status() : absl::InternalError("read_requests=" + count.dump());
-  });
+  EXPECT_EQ(cluster_.get_usage()["read_requests"], 23);
+}
+
+TEST_F(UsageTest, CountsRecordedReadsBetweenTwoTakeoversThatNoSampleSeparates) {
+  cluster_.api_node_index = 4;
+  cluster_.create_disk(acme, "a");
+  auto client = cluster_.connect("acme/a", 0);
+  cluster_.read_blocks(*client, 20);
+  ASSERT_EQ(cluster_.get_usage()["read_requests"], 20);
+  cluster_.get_host(0).kill();
+  client = cluster_.connect("acme/a", 1);
+  cluster_.read_blocks(*client, 3);
+  cluster_.run(client->disconnect());
+  cluster_.run_for(30s);
+  client = cluster_.connect("acme/a", 2);
+  cluster_.get_host(2).kill();
+  client = cluster_.connect("acme/a", 3);
+  cluster_.read_blocks(*client, 2);
+  const json usage = cluster_.get_usage();
+  EXPECT_EQ(usage["read_requests"], 25);
+  EXPECT_EQ(usage["read_bytes"], 25 * block_size);
 }
 
 TEST_F(UsageTest, ControllerRecordsUsageAndWritesNothingForIdleDisks) {

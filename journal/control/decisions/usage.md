@@ -26,7 +26,9 @@ The limiter therefore records each delay when it begins, and `throttled_fraction
 | That, and the controller samples all owners into pages of 500 disks per project | Chosen. A failure loses the reads of at most five minutes. An idle project causes no write, since byte-hours follow from a page's time and rates. |
 
 After a failure the counter restarts from the record, below the last sample. Treating a lower value as a reset would miss the new owner's first reads, or all that the former had counted twice if a fenced owner still answered.
-So a sample has the epoch, and the value with which that epoch began (`control.usage_follows_epochs`).
+So a sample has the epoch, and the count continues from the value with which the first takeover after that epoch began (`control.usage_follows_epochs`).
+At first only the current owner reported that value. Once the successor had released the disk, the record's total stood in for it, and up to as many of the successor's reads were omitted as the failed owner had served.
+Now the acquisition writes it into the record, which keeps the last eight distinct values. One would fail with two takeovers between two samples (`CountsRecordedReadsBetweenTwoTakeoversThatNoSampleSeparates`).
 
 A query runs the same code as the controller for one project, and commits before it answers. A first draft added live counters to the stored ones without a commit, but a failure could then lower a total that a billing program had already seen.
 Every commit compares the first page, so that two nodes cannot add one disk to different pages. A query reuses a sample that is under a second old, which bounds what a tenant can make etcd write.

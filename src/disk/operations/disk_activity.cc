@@ -37,8 +37,6 @@ DiskActivity summarize_disk(OwnedDisk& disk, MonotonicTime now) {
   counters.set_epoch(get_value(disk.get_epoch()));
   counters.set_read_count(disk.reads.request_count);
   counters.set_read_bytes(disk.reads.byte_count);
-  counters.set_earlier_read_count(disk.earlier_reads.request_count);
-  counters.set_earlier_read_bytes(disk.earlier_reads.byte_count);
   for (const auto& [id, attachment] : disk.attachments.get_open()) {
     AttachedClient& client = *activity.add_clients();
     client.set_name(attachment->client_name);

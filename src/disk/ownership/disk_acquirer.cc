@@ -58,6 +58,19 @@ Task<Status> adopt_stored_entries(store::ObjectStore& store, OwnedDisk& disk) {
   co_return Status();
 }
 
+// A sample of the usage needs the counters at the first takeover since the previous sample.
+void record_takeover(DiskRecord& record) {
+  constexpr int max_takeover_count = 8;
+  auto& takeovers = *record.mutable_takeovers();
+  if (!takeovers.empty() && takeovers.rbegin()->read_count() == record.read_count())
+    takeovers.RemoveLast();
+  if (takeovers.size() == max_takeover_count) takeovers.erase(takeovers.begin());
+  Takeover& takeover = *takeovers.Add();
+  takeover.set_epoch(record.epoch());
+  takeover.set_read_count(record.read_count());
+  takeover.set_read_bytes(record.read_bytes());
+}
+
 }  // namespace
 
 Task<Result<NodeId>> DiskAcquirer::acquire_disk(std::shared_ptr<OwnedStream> stream,
@@ -171,6 +184,7 @@ Task<Result<NodeId>> DiskAcquirer::load_and_acquire(std::shared_ptr<OwnedStream>
     if (node_id != context_.node_id) co_return node_id;
   }
   declined_disks_.erase((*disk)->get_id());
+  if (failed_stream_id != StreamId{}) record_takeover((*disk)->record.value);
   if (is_untracked) (*disk)->attachments.detach_unnumbered_writers();
   (*disk)->record.value.set_owner_stream_id(get_value(stream->get_id()));
   VARVE_CO_RETURN_IF_ERROR(co_await stream->acquire_disk(*disk));

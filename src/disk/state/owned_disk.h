@@ -93,8 +93,8 @@ class OwnedDisk {
   DiskAdmission admission;
   LoadMeter load;
   LatencyMeter latency;
-  const ReadTotals earlier_reads{record.value.read_count(), record.value.read_bytes()};
-  ReadTotals reads = earlier_reads;  // With those of this epoch. The record may lag behind them.
+  // With those of this epoch. The record may lag behind them.
+  ReadTotals reads{record.value.read_count(), record.value.read_bytes()};
   MergeState merge;
   FoldFailure fold_failure;
   std::set<uint64_t> holding_cut_ids;  // Writes wait for the second passes of these cuts.
