@@ -31,21 +31,23 @@ Task<Result<exports::AttachmentName>> attach_disk(meta::NodeContext context, Dis
   VARVE_CO_RETURN_IF_ERROR(validate_name(request.host()));
   VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRecord record,
                             co_await disk::find_writable_disk(context.meta, request.name()));
-  const std::string qualified_name = disk::format_qualified_name(record.name(), record.id());
-  std::vector<std::string> keys{get_grant_key(request.host(), DiskId{record.id()})};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto grants, co_await context.meta.get_current(std::move(keys)));
   disk::OwnerRequest::Attach attach;
   attach.set_host(request.host());
   attach.set_is_migration(request.is_migration());
   attach.set_is_forced(request.is_forced());
-  attach.set_makes_grant(uses_grants && !grants.front().exists());
+  if (uses_grants) {
+    std::vector<std::string> keys{get_grant_key(request.host(), DiskId{record.id()})};
+    VARVE_CO_ASSIGN_OR_RETURN(const auto grants,
+                              co_await context.meta.get_current(std::move(keys)));
+    attach.set_makes_grant(!grants.front().exists());
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const exports::AttachmentName name,
-                            co_await disks.call_on_admin_loop(&disk::DiskAdmin::attach_disk,
-                                                              qualified_name, attach, guard));
+                            co_await disks.call_on_admin_loop(&disk::DiskAdmin::attach_found_disk,
+                                                              record, attach, guard));
   if (!attach.makes_grant()) co_return name;
   admin::Grant grant;
   grant.set_client_name(request.host());
-  grant.set_disk_name(qualified_name);
+  grant.set_disk_name(disk::format_qualified_name(record.name(), record.id()));
   const Status status = co_await add_grant(context.meta, grant, guard);
   if (status.ok()) co_return name;
   co_return make_error(

@@ -247,10 +247,10 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
 
 Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& request,
                                          const meta::OperationGuard& guard) {
-  VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_live_disk(context_.meta, name),
-                                             request.is_image(), "delete"));
-  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::delete_disk, std::move(name),
-                                               request.is_forced(), guard);
+  Result<disk::VersionedDisk> disk = co_await disk::find_live_disk(context_.meta, name);
+  VARVE_CO_RETURN_IF_ERROR(check_kind(disk, request.is_image(), "delete").status());
+  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::delete_found_disk,
+                                               *std::move(disk), request.is_forced(), guard);
 }
 
 Task<Status> ChangeExecutor::undelete_disk(std::string name, bool is_image,

@@ -7,6 +7,7 @@
 #include "control/nbd_addresses.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/disk_point.h"
+#include "disk/io/origin_table.h"
 
 namespace varve::api {
 namespace {
@@ -200,7 +201,11 @@ Task<Result<Plan>> plan_disk_deletion(const Call& call, const v1::DeleteDiskRequ
 Task<> render_disk_deletion(const ProjectScope& scope, const v1::DeleteDiskRequest& request,
                             const Outcome& /*outcome*/, v1::ChangedDisk& response) {
   response.set_name(request.name());
-  return add_revocation_effects(scope, scope.scope_name(request.name()), response);
+  response.mutable_effects();
+  // A deletion revokes every named attachment, so only an origin can have an effect to report.
+  const std::string name = scope.scope_name(request.name());
+  const auto origins = co_await disk::list_origin_records(scope.backend.context.meta, name);
+  if (!origins.ok() || !origins->empty()) co_await add_revocation_effects(scope, name, response);
 }
 
 Task<Result<Plan>> plan_image_deletion(const Call& call, const v1::DiskRequest& request) {

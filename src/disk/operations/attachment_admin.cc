@@ -122,13 +122,10 @@ Task<Result<NamedAttachment>> detach_deleted_disk(meta::MetaStore& meta,
 
 }  // namespace
 
-Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server,
-                                                              std::string disk_name,
+Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server, DiskRecord record,
                                                               OwnerRequest::Attach attach,
                                                               meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(attach.host()));
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskRecord record,
-                            co_await find_writable_disk(server.get_context().meta, disk_name));
   OwnerRequest request = make_owner_request(DiskId{record.id()}, guard);
   *request.mutable_attach() = std::move(attach);
   VARVE_CO_ASSIGN_OR_RETURN(const OwnerResponse response, co_await server.call_owner(request));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/catalog/disk_record.pb.h"
 #include "disk/protocol/attachment_report.pb.h"
 #include "disk/protocol/owner_protocol.pb.h"
 #include "exports/attachment_name.h"
@@ -10,9 +11,8 @@ namespace varve::disk {
 
 class DiskServer;
 
-// Returns the new attachment's export name.
-Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server,
-                                                              std::string disk_name,
+// Returns the new attachment's export name. record is a result of find_writable_disk.
+Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server, DiskRecord record,
                                                               OwnerRequest::Attach attach,
                                                               meta::OperationGuard guard);
 // In the result, has_made_grant means that no other attachment needs that grant.

@@ -83,7 +83,11 @@ class DiskAdmin {
   Task<Status> move_disk(std::string name, NodeId node_id, meta::OperationGuard guard = {});
   Task<Status> delete_disk(std::string name, bool is_forced = false,
                            meta::OperationGuard guard = {}) {
-    return disk::delete_disk(server_, std::move(name), is_forced, std::move(guard));
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk, co_await find_live_disk(context_.meta, name));
+    co_return co_await delete_found_disk(std::move(disk), is_forced, std::move(guard));
+  }
+  Task<Status> delete_found_disk(VersionedDisk disk, bool is_forced, meta::OperationGuard guard) {
+    return disk::delete_disk(server_, std::move(disk), is_forced, std::move(guard));
   }
   Task<Status> undelete_disk(std::string name, meta::OperationGuard guard = {}) {
     return disk::undelete_disk(context_, std::move(name), std::move(guard));
@@ -116,7 +120,14 @@ class DiskAdmin {
   // See attachment_admin.h.
   Task<Result<exports::AttachmentName>> attach_disk(std::string name, OwnerRequest::Attach request,
                                                     meta::OperationGuard guard = {}) {
-    return create_named_attachment(server_, std::move(name), std::move(request), std::move(guard));
+    VARVE_CO_ASSIGN_OR_RETURN(DiskRecord record, co_await find_writable_disk(context_.meta, name));
+    co_return co_await attach_found_disk(std::move(record), std::move(request), std::move(guard));
+  }
+  Task<Result<exports::AttachmentName>> attach_found_disk(DiskRecord record,
+                                                          OwnerRequest::Attach request,
+                                                          meta::OperationGuard guard) {
+    return create_named_attachment(server_, std::move(record), std::move(request),
+                                   std::move(guard));
   }
   Task<Result<NamedAttachment>> detach_disk(exports::AttachmentName name, bool is_forced,
                                             meta::OperationGuard guard = {}) {

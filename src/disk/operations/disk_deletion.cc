@@ -13,12 +13,16 @@
 namespace varve::disk {
 namespace {
 
-Task<Status> try_delete_disk(DiskServer& server, DiskId disk_id, bool is_forced,
+Task<Status> try_delete_disk(DiskServer& server, VersionedDisk disk, bool is_retry, bool is_forced,
                              meta::OperationGuard guard) {
   ServerContext& context = server.get_context();
+  const DiskId disk_id{disk.value.id()};
   const std::string key = get_disk_key(disk_id);
-  VARVE_CO_ASSIGN_OR_RETURN(VersionedDisk disk,
-                            co_await read_record<DiskRecord>(context.meta, key, ReadMode::current));
+  // An owner checks the request against its own record.
+  if (is_retry || disk.value.owner_stream_id() == 0) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        disk, co_await read_record<DiskRecord>(context.meta, key, ReadMode::current));
+  }
   DiskRecord& record = disk.value;
   const bool keeps_history = !record.is_temporary();
   if (!disk.exists() || (record.is_deleted() && keeps_history)) co_return Status();
@@ -59,13 +63,11 @@ Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const Disk
   co_return has_writer ? make_attached_writer_error(record) : Status();
 }
 
-Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
+Task<Status> delete_disk(DiskServer& server, VersionedDisk disk, bool is_forced,
                          meta::OperationGuard guard) {
-  ServerContext& context = server.get_context();
-  VARVE_CO_ASSIGN_OR_RETURN(const VersionedDisk disk, co_await find_live_disk(context.meta, name));
-  co_return co_await retry_with_backoff(context.options.operation_timeout, [&](bool) {
-    return try_delete_disk(server, DiskId{disk.value.id()}, is_forced, guard);
-  });
+  co_return co_await retry_with_backoff(
+      server.get_context().options.operation_timeout,
+      [&](bool is_retry) { return try_delete_disk(server, disk, is_retry, is_forced, guard); });
 }
 
 Task<Status> undelete_disk(ServerContext& context, std::string name, meta::OperationGuard guard) {

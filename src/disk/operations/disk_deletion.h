@@ -6,7 +6,8 @@
 namespace varve::disk {
 
 // A temporary disk is dropped at once; a disk or an image stays restorable for its retention.
-Task<Status> delete_disk(DiskServer& server, std::string name, bool is_forced,
+// disk is a result of find_live_disk.
+Task<Status> delete_disk(DiskServer& server, VersionedDisk disk, bool is_forced,
                          meta::OperationGuard guard);
 // The disk of a writer whose gateway is down, or whose connection was lost, becomes unowned.
 Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const DiskRecord& record);
