@@ -17,12 +17,16 @@ Duration measure_wait_for_space(Duration retention) {
   cluster.start_controller();
   cluster.run_for(10s);
   EXPECT_TRUE(is_space_expected());
-  for (const NodeId id : cluster.get_store_ids()) {
-    simulator::SimulatedDisk& device = cluster.get_store_host(id).get_disk();
-    device.get_options().capacity_bytes = device.get_used_bytes() + 16 * kibibyte;
-  }
   Duration wait_time{};
-  for (; is_space_expected() && wait_time < 2min; wait_time += 1s) cluster.run_for(1s);
+  for (; is_space_expected() && wait_time < 2min; wait_time += 100ms) {
+    // A merge of the index can free a quarter of so small a store. Other files take that too.
+    for (const NodeId id : cluster.get_store_ids()) {
+      simulator::SimulatedDisk& device = cluster.get_store_host(id).get_disk();
+      uint64_t& capacity_bytes = device.get_options().capacity_bytes;
+      capacity_bytes = std::min(capacity_bytes, device.get_used_bytes() + 16 * kibibyte);
+    }
+    cluster.run_for(100ms);
+  }
   for (const NodeId id : cluster.get_store_ids())
     EXPECT_TRUE(cluster.find_store(id)->get_usage().is_full);
   for (const NodeId id : cluster.get_store_ids())

@@ -272,6 +272,12 @@ TEST(StoreClientTest, DoesNotHedgePutsWhileAllDevicesSlowDownTogether) {
       get_counter("varve_store_late_requests_total", "Store requests that were hedged.");
   const auto count_hedges = [&](StoreClientOptions options) {
     StoreCluster cluster({.client = options});
+    // A new pack or run takes many device requests, so that one node would be late by itself.
+    LocalStoreOptions& store_options = cluster.get_cluster_options().node.local_store;
+    store_options.min_pack_size = 64 * mebibyte;
+    store_options.memtable_entry_count = 100'000;
+    for (const NodeId id : cluster.get_store_ids()) EXPECT_OK(cluster.restart_node(id));
+    cluster.run_for(1min);
     const auto put_repeatedly = [&](Duration device_latency, int put_count) {
       for (const NodeId id : cluster.get_store_ids()) {
         cluster.get_store_host(id).get_disk().get_options().latency = {device_latency,
@@ -280,9 +286,10 @@ TEST(StoreClientTest, DoesNotHedgePutsWhileAllDevicesSlowDownTogether) {
       for (int index = 0; index < put_count; ++index)
         EXPECT_OK(cluster.put(cluster.create_objects(50)));
     };
-    put_repeatedly(50ms, 40);
     const double initial_count = timed_out_requests.Value();
-    put_repeatedly(85ms, 10);
+    put_repeatedly(40ms, 10);
+    put_repeatedly(100ms, 40);
+    put_repeatedly(250ms, 10);
     return timed_out_requests.Value() - initial_count;
   };
   EXPECT_EQ(count_hedges({}), 0);
