@@ -97,6 +97,9 @@ def measure_cycle(cluster: Cluster, restart_times: list[float]) -> dict[str, flo
     # The command also waits for the compaction of packs, which is no part of the cycle.
     last_cycle = read_last_cycle(cluster)
     result = {"restarts": restart_count, "seconds": round(last_cycle["duration_ms"] / 1000, 1),
+              "references": last_cycle["references"],
+              "mark_seconds": round(last_cycle["mark_ms"] / 1000, 1),
+              "sweep_seconds": round(last_cycle["sweep_ms"] / 1000, 1),
               "command_seconds": round(time.monotonic() - start_time, 1),
               "copied_mebibytes": last_cycle["copied_bytes"] // MEBIBYTE,
               "warnings": len(cycle.result()["warnings"]),
