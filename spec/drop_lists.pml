@@ -2,7 +2,8 @@
 // and may change once, to NEW_GROUP. A writer deduplicates against the stripe. Collectors list it at
 // any QUORUM synchronized members, so the others may be down. Any node can remove a list of victims.
 // Nodes restart, which reloads the lists and can undo a drop. A restart can be a rollback, which
-// loses the put's mark; the node is then not synchronized until it has compared the group.
+// loses the put's mark; the node is then not synchronized until it has compared the group. Nor
+// is a new member. The others stay synchronized through the change (MemberState::has_all_marks).
 // Invariant: no member that has confirmed a successful put drops its fragment afterwards.
 // Left out: epochs, locators and survivors (stripe_collection.pml), the rollback of a mark whose
 // offset is not recorded, which ends the put's session (durable_offsets.pml), and liveness.
@@ -59,13 +60,8 @@ inline load_lists() {
   loaded_verdict[1] = (verdicts & 2 -> loaded_verdict[1] | node : loaded_verdict[1] & ~node)
 }
 
-// A change of its group ends a member's synchronization.
 inline learn_table(is_new) {
-  if
-  :: is_new && !(knows_new_table & node) ->
-     knows_new_table = knows_new_table | node; synchronized = synchronized & ~node
-  :: else
-  fi
+  knows_new_table = knows_new_table | (is_new -> node : 0)
 }
 
 // With one round of probes, a whole collection and the undoing of its drops can pass between two.
@@ -185,7 +181,7 @@ end:
   // A comparison asks every node, which thereby learns the table.
   :: atomic {
        select_node(get_members(has_new_table) & stored & ~synchronized);
-       synchronized = (has_new_table -> synchronized & knows_new_table : synchronized) | node;
+       synchronized = synchronized | node;
        knows_new_table = (has_new_table -> NODES : 0);
        marked = marked | (marked -> node : 0); node = 0
      }

@@ -50,7 +50,6 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
-| [A scrub restores unneeded records after a refill or a crash](bugs/scrub-restores-unneeded-records.md) | 2027-01-10 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A draining member hid that stripes depended on one failure domain](bugs/draining-member-hides-domain-dependence.md) | 2027-01-09 | fixed |
@@ -94,6 +93,7 @@ Generated by `scripts/index-journal`.
 | [A scrub passed after it had found a stripe undecodable](bugs/scrub-passes-after-lost-stripe.md) | 2027-01-09 | fixed |
 | [A scrub named disks that only an earlier check had found damaged](bugs/scrub-repeats-old-damage.md) | 2027-01-09 | fixed |
 | [A scrub restored copies while the health was `ok`](bugs/scrub-restores-at-health-ok.md) | 2027-01-09 | fixed |
+| [A scrub restores unneeded records after a refill or a crash](bugs/scrub-restores-unneeded-records.md) | 2027-01-10 | fixed |
 | [The wait for a second failure domain had no bound](bugs/second-domain-stops-io.md) | 2027-01-09 | fixed |
 | [The return to a newer directory went unreported](bugs/second-rollback-unreported.md) | 2027-01-09 | fixed |
 | [The copy of a skipped disk's entries stayed in one failure domain](bugs/skipped-entries-stay-in-one-domain.md) | 2027-01-09 | fixed |

@@ -11,7 +11,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 ## Stripes
 
-- A scrub [restores garbage](../testing/measurements/fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
+- The weekly scrub [restores garbage](../testing/measurements/fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
   After a refill or a crash it also [restores converted copies](bugs/scrub-restores-unneeded-records.md).
   The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](decisions/default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,

@@ -37,13 +37,14 @@ Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
 }
 
 Task<Status> erase_garbage(meta::NodeContext context, ControllerLocator find_controller,
+                           std::function<Task<Status>()> run_folds,
                            admin::QueryResponse& response) {
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("erasure"));
   const auto run_cycle = [&] {
     return wait_for_cycle(context, /*nonce=*/0, gc::RequestKind::collection, find_controller);
   };
   VARVE_CO_ASSIGN_OR_RETURN(const uint64_t reclaimed_bytes,
-                            co_await gc::erase_garbage(context, run_cycle));
+                            co_await gc::erase_garbage(context, run_cycle, std::move(run_folds)));
   response.set_reclaimed_bytes(reclaimed_bytes);
   co_return Status();
 }

@@ -16,7 +16,7 @@ Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
 
 // See gc::erase_garbage.
 Task<Status> erase_garbage(meta::NodeContext context, ControllerLocator find_controller,
-                           admin::QueryResponse& response);
+                           std::function<Task<Status>()> run_folds, admin::QueryResponse& response);
 
 // Adds to summary the disks that refer to objects which no node has.
 Task<Status> check_references(meta::NodeContext context, uint64_t nonce,

@@ -217,7 +217,8 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
           context_, query.nonce(), [this] { return find_controller_address(); }, response);
     case admin::Query::kEraseGarbage:
       co_return co_await erase_garbage(
-          context_, [this] { return find_controller_address(); }, response);
+          context_, [this] { return find_controller_address(); },
+          [this] { return disks_.call(&disk::DiskAdmin::expire_history); }, response);
     case admin::Query::kScrub:
       co_return co_await scrub_cluster(query.nonce(), *response.mutable_scrub());
     case admin::Query::kListGrants: {
@@ -245,15 +246,19 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
 }
 
 Task<Status> ControlPlane::scrub_cluster(uint64_t nonce, admin::ScrubSummary& summary) {
+  Status check_status;
+  const auto run_cycle = [&]() -> Task<> {
+    check_status = co_await check_references(
+        context_, nonce, [this] { return find_controller_address(); }, summary);
+  };
   VARVE_CO_ASSIGN_OR_RETURN(const store::ScrubSummary result,
-                            co_await store::scrub_store(context_));
+                            co_await store::scrub_store(context_, run_cycle));
   summary.set_checked_object_count(result.verified_object_count);
   summary.set_checked_bytes(result.verified_bytes);
   summary.set_corrupt_object_count(result.damaged_copy_count);
   summary.set_repaired_object_count(result.restored_copy_count);
   summary.mutable_node_errors()->Add(result.node_errors.begin(), result.node_errors.end());
-  co_return co_await check_references(
-      context_, nonce, [this] { return find_controller_address(); }, summary);
+  co_return check_status;
 }
 
 }  // namespace varve::control

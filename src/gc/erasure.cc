@@ -17,6 +17,7 @@ namespace {
 
 constexpr Duration request_timeout = 5s;
 constexpr Duration poll_interval = 500ms;
+constexpr Duration fold_interval = 5s;
 
 using AddressGetter = const std::string& (meta::NodeRecord::*)() const;
 
@@ -242,13 +243,25 @@ Task<Result<uint64_t>> Eraser::erase_stores() {
   co_return co_await erase_packs();
 }
 
+// A write can reach an old file after a fold, until its log node has switched files. Errors show
+// as files that stay.
+Task<> fold_repeatedly(FoldRunner run_folds) {
+  for (Duration delay = poll_interval;; delay = fold_interval) {
+    co_await sleep_for(delay);
+    (co_await run_folds()).IgnoreError();
+  }
+}
+
 }  // namespace
 
 Task<Result<uint64_t>> erase_garbage(meta::NodeContext context, CycleRunner run_cycle,
-                                     ErasureOptions options) {
+                                     FoldRunner run_folds, ErasureOptions options) {
   Eraser eraser(context, std::move(run_cycle), options);
+  TaskGroup folds;
+  folds.spawn(fold_repeatedly(std::move(run_folds)));
   // A fold can still put the blocks of a purged disk, so the log comes first.
   VARVE_CO_RETURN_IF_ERROR(co_await eraser.erase_logs());
+  folds.cancel_all();
   co_return co_await eraser.erase_stores();
 }
 

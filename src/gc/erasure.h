@@ -20,12 +20,14 @@ struct ErasureOptions {
 
 // Returns the record of a cycle that begins after the call.
 using CycleRunner = std::function<Task<Result<GcCycleRecord>>()>;
+// Folds the writes of every stream, whatever the max_fold_delay.
+using FoldRunner = std::function<Task<Status>()>;
 
 // Removes from the files of every node all data that no root referred to at the call: it replaces
 // the log's files, collects with exact marks, and rewrites every stripe and pack that has garbage.
 // Returns the reclaimed bytes, or an error that names the nodes which may have kept some data.
 Task<Result<uint64_t>> erase_garbage(meta::NodeContext context, CycleRunner run_cycle,
-                                     ErasureOptions options = {});
+                                     FoldRunner run_folds, ErasureOptions options = {});
 // The part of erase_garbage that follows the replacement of the log's files.
 Task<Result<uint64_t>> erase_store_garbage(meta::NodeContext context, CycleRunner run_cycle,
                                            ErasureOptions options = {});

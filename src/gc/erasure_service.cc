@@ -17,6 +17,7 @@ ErasureService::ErasureService(rpc::RpcServer& server, store::StoreNode& store_n
                                const GcOptions& options)
     : store_node_(store_node),
       store_(store_node.get_local_store()),
+      scrub_gate_(store_node.get_stripe_node().scrub_gate),
       pack_job_(options.poll_duration, options.abandon_timeout) {
   server.register_message_handler<BeginErasureRequest>(
       begin_erasure_method, std::bind_front(&ErasureService::begin_erasure, this));
@@ -33,6 +34,8 @@ Task<Result<BeginErasureResponse>> ErasureService::begin_erasure(BeginErasureReq
   const store::StripeReport report = store_node_.get_stripe_node().repairer.create_report();
   if (!report.incomplete_groups().empty() || !report.moving_groups().empty())
     co_return absl::UnavailableError("it is repairing or moving stripes");
+  if (request.first_partition() < request.end_partition() && !scrub_gate_.close())
+    co_return absl::UnavailableError("a scrub is checking its copies");
   if (series_.id != request.series_id()) {
     series_ = {.id = request.series_id(), .partitions = {}};
     next_stripes_ = {};
@@ -52,11 +55,15 @@ Task<Result<EndErasureResponse>> ErasureService::end_erasure(EndErasureRequest r
   // Otherwise a restart could undo the cycle's deletions before the packs are rewritten.
   VARVE_CO_RETURN_IF_ERROR(co_await store_.save_deletion_marks());
   const auto cycle = cycles_.find(GcEpoch{request.epoch()});
-  if (series_.id == request.series_id()) series_.remaining_cycle_count = 0;
+  if (series_.id == request.series_id()) {
+    series_.remaining_cycle_count = 0;
+    scrub_gate_.open();
+  }
   if (cycle == cycles_.end() || cycle->second.series_id != request.series_id())
     co_return absl::AbortedError("it has restarted, or serves another erasure");
   cycle->second.marks.reset();
   if (!cycle->second.is_swept) co_return absl::AbortedError("it has not swept");
+  if (scrub_gate_.was_forced_open()) co_return absl::AbortedError("a scrub has checked its copies");
   const auto& kept_ids = cycle->second.kept_stripe_ids;
   EndErasureResponse response;
   if (store_node_.get_stripe_node().placement.get_table()->groups.empty()) co_return response;
@@ -90,7 +97,10 @@ void ErasureService::observe_subscription(const store::Subscription& subscriptio
     return;
   }
   for (auto& [epoch, cycle] : cycles_) cycle.marks.reset();
-  if (series_.remaining_cycle_count == 0) return;
+  if (series_.remaining_cycle_count == 0) {
+    scrub_gate_.open();
+    return;
+  }
   --series_.remaining_cycle_count;
   cycles_[subscription.epoch] = {
       series_.id, subscription.id,

@@ -7,6 +7,7 @@
 #include "rpc/rpc_server.h"
 #include "store/engine/saved_marks.h"
 #include "store/node/store_node.h"
+#include "store/stripe/scrub_gate.h"
 #include "store/stripe/stripe_collector.h"
 
 namespace varve::gc {
@@ -55,6 +56,7 @@ class ErasureService {
 
   store::StoreNode& store_node_;
   store::LocalStore& store_;
+  store::ScrubGate& scrub_gate_;
   Series series_;
   store::SubscriptionId last_subscription_id_{};
   GcEpoch last_epoch_{};

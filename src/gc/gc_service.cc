@@ -284,10 +284,11 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   VARVE_CO_ASSIGN_OR_RETURN(store::SweepResult result,
                             co_await local_store_.sweep(epoch, fetch_peer_filters));
   local_store_.request_cleanup();
+  // check_swept_locators would copy the false positives to owners that have deleted them.
+  VARVE_CO_RETURN_IF_ERROR(co_await erasure_.sweep_exactly(epoch));
   GcSweepResponse response;
   response.set_undecodable_block_count(co_await store_node_.check_swept_locators(
       result, std::bind_front(&GcService::find_live_blocks, this, epoch)));
-  VARVE_CO_RETURN_IF_ERROR(co_await erasure_.sweep_exactly(epoch));
   response.set_has_checked_all_locators(locator_check_.epoch == epoch &&
                                         locator_check_.initial_inconclusive_count ==
                                             scrubber.get_inconclusive_check_count());

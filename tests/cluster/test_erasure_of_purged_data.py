@@ -1,6 +1,7 @@
 """`cluster gc --erase` leaves no purged data in any file of any node."""
 
 import random
+import re
 
 from local_cluster import MEBIBYTE
 from nbd_client import NbdClient, read_export
@@ -39,6 +40,21 @@ def test_purge_and_erasure_leave_no_data_on_any_node(start_cluster, layout_flag)
         node.kill()
     assert find_files_with_blocks(cluster, [kept[:BLOCK_SIZE], kept[-BLOCK_SIZE:]])
     assert not find_files_with_blocks(cluster, purged)
+
+
+def test_erasure_folds_writes_that_would_wait_for_max_fold_delay(cluster):
+    config_path = cluster.directory / "cluster.toml"
+    settings = re.sub(r"(?m)^max_fold_delay.*", "", config_path.read_text())
+    config_path.write_text('max_fold_delay = "1h"\n' + settings)
+    for node in cluster.nodes.values():
+        node.kill()
+    cluster.start()
+    block = random.randbytes(BLOCK_SIZE)
+    cluster.create_disk("kept", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "kept") as client:
+        client.write(0, block)
+        cluster.run("cluster", "gc", "--erase")
+        assert client.read(0, BLOCK_SIZE) == block
 
 
 def test_erasure_fails_and_names_a_node_that_is_down(cluster):

@@ -62,6 +62,45 @@ class ErasureCluster : public GcCluster {
     return call(erase_store_garbage(get_client_node().get_context(), run_cycle, options));
   }
 
+  // Calls during_pause while the first cycle is marking.
+  Result<uint64_t> erase_with_pause(const std::function<void()>& during_pause) {
+    const Future<bool> is_marking, may_continue;
+    stream_markers[StreamId{1}] = [=]() -> Task<Status> {
+      is_marking.set_value(true);
+      co_await may_continue.wait_for_value();
+      co_return Status();
+    };
+    const auto erasure = start_call(erase_store_garbage(get_client_node().get_context(), [this] {
+      ++cycle_count;
+      return get_coordinator().run_cycles({}, true);
+    }));
+    run(is_marking.wait_for_value());
+    during_pause();
+    may_continue.set_value(true);
+    return run(erasure.wait_for_value());
+  }
+
+  // Returns the objects and locators of blocks on all nodes.
+  std::vector<std::pair<NodeId, Hash>> list_records(const Objects& blocks) {
+    std::vector<std::pair<NodeId, Hash>> records;
+    for (const NodeId id : get_store_ids()) {
+      const auto copies =
+          run(get_store_node(id).call(find_store(id)->find_by_prefix(collect_hashes(blocks))));
+      for (const auto& [index, key] : copies.value()) records.emplace_back(id, key);
+    }
+    return records;
+  }
+
+  // Leaves the state between the sweeps of two owners.
+  void drop_on_first_owners(const Objects& blocks) {
+    const store::PartitionTable table = read_table();
+    for (const auto& [id, key] : list_records(blocks)) {
+      if (id != table.get_entry(key).owners.front()) continue;
+      store::LocalStore& local_store = *find_store(id);
+      EXPECT_OK(run(get_store_node(id).call(local_store.drop({key}, local_store.get_epoch()))));
+    }
+  }
+
   const Objects dead_blocks;
   Objects live_blocks;
   size_t cycle_count = 0;
@@ -155,6 +194,43 @@ TEST(ErasureRulesTest, StripeThatAPutUsesInEveryCycleIsErased) {
   EXPECT_EQ(cluster.count_readable_dead_blocks(), 0);
   EXPECT_OK(cluster.verify_all_disks());
 }
+
+using ErasureScrubTest = ErasureTest;
+
+TEST_P(ErasureScrubTest, PeriodicScrubWaitsForTheCycle) {
+  ErasureCluster cluster(GetParam(), /*dead_block_count=*/50);
+  cluster.get_cluster_options().node.scrub_interval = 100s;
+  for (const NodeId id : cluster.get_store_ids()) ASSERT_OK(cluster.restart_node(id));
+  ASSERT_OK(cluster.wait_until_repaired());
+  const store::StoreCluster::Objects live_blocks{cluster.live_blocks.front()};
+  ASSERT_OK(cluster.erase_with_pause([&] {
+    cluster.drop_on_first_owners(cluster.dead_blocks);
+    cluster.drop_on_first_owners(live_blocks);
+    cluster.run_for(80s);
+  }));
+  EXPECT_EQ(cluster.cycle_count, 1);
+  EXPECT_EQ(cluster.list_records(cluster.dead_blocks).size(), 0);
+  EXPECT_EQ(cluster.count_readable_dead_blocks(), 0);
+  cluster.run_for(110s);
+  EXPECT_EQ(cluster.list_records(live_blocks).size(), store::copy_count);
+}
+
+TEST_P(ErasureScrubTest, RequestedScrubRepeatsTheCycle) {
+  ErasureCluster cluster(GetParam(), /*dead_block_count=*/50);
+  ASSERT_OK(cluster.erase_with_pause([&] {
+    cluster.drop_on_first_owners(cluster.dead_blocks);
+    const auto summary = cluster.call(store::scrub_store(cluster.get_client_node().get_context()));
+    EXPECT_GE(summary.value().restored_copy_count, cluster.dead_blocks.size());
+  }));
+  EXPECT_EQ(cluster.cycle_count, 2);
+  EXPECT_EQ(cluster.list_records(cluster.dead_blocks).size(), 0);
+  EXPECT_EQ(cluster.count_readable_dead_blocks(), 0);
+  EXPECT_OK(cluster.verify_all_disks());
+}
+
+INSTANTIATE_TEST_SUITE_P(Layouts, ErasureScrubTest,
+                         testing::Values(store::BlockLayout::replicas,
+                                         store::BlockLayout::stripes));
 
 TEST(ErasureRulesTest, FailsAndNamesTheNodesThatAreDownUntilTheyAreRemoved) {
   ErasureCluster cluster(store::BlockLayout::stripes);

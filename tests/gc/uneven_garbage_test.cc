@@ -32,8 +32,9 @@ class RefilledCluster : public GcCluster {
     collect_garbage(epoch, live_blocks);
   }
 
-  uint64_t count_restored_copies() {
-    const auto summary = call(store::scrub_store(get_client_node().get_context()));
+  uint64_t count_restored_copies(std::function<Task<>()> run_cycle = {}) {
+    const auto summary =
+        call(store::scrub_store(get_client_node().get_context(), std::move(run_cycle)));
     EXPECT_THAT(summary.value().node_errors, testing::IsEmpty());
     return summary->restored_copy_count;
   }
@@ -53,6 +54,20 @@ TEST_P(UnevenGarbageTest, NextSweepLeavesNothingToRestore) {
   RefilledCluster cluster(GetParam());
   cluster.collect_garbage(cluster.increment_gc_epoch(), cluster.live_blocks);
   EXPECT_EQ(cluster.count_restored_copies(), 0);
+}
+
+TEST_P(UnevenGarbageTest, ScrubWithACycleRestoresOnlyAReferencedObject) {
+  RefilledCluster cluster(GetParam());
+  const Hash hash = cluster.find_first_chunk(cluster.add_full_disk(50));
+  const NodeId id = cluster.read_table().get_entry(hash).owners.front();
+  store::LocalStore& local_store = *cluster.find_store(id);
+  ASSERT_OK(cluster.run(
+      cluster.get_store_node(id).call(local_store.drop({hash}, local_store.get_epoch()))));
+  const auto run_cycle = [&]() -> Task<> {
+    EXPECT_OK(co_await cluster.get_coordinator().run_cycles({}, true));
+  };
+  // Both other owners can send it.
+  EXPECT_THAT(cluster.count_restored_copies(run_cycle), testing::AnyOf(1, 2));
 }
 
 TEST_P(UnevenGarbageTest, LiveBlocksSurviveAnyTwoLossesWithoutAScrub) {

@@ -10,9 +10,9 @@ namespace {
 // marks, which would reveal their rollback.
 class SingleStripeCluster : public StripeCluster {
  public:
-  explicit SingleStripeCluster(size_t node_count = 5)
+  explicit SingleStripeCluster(size_t node_count = 5, Duration publish_interval = 1h)
       : StripeCluster({.store_node_count = node_count,
-                       .node = {.publish_interval = 1h, .write_mark_interval = 1h}}) {
+                       .node = {.publish_interval = publish_interval, .write_mark_interval = 1h}}) {
     EXPECT_OK(put(blocks));
     EXPECT_OK(wait_and_check_redundancy(blocks));
     members = get_members(blocks[0]);
@@ -34,6 +34,13 @@ class SingleStripeCluster : public StripeCluster {
 
   Status collect_stripes(const Objects& live_blocks) {
     return run(start_collection(epoch, live_blocks).wait_for_value());
+  }
+
+  // No member can compare the group afterwards.
+  void change_group_while_member_is_down() {
+    get_store_host(members[0]).kill();
+    EXPECT_OK(restart_node(add_node().get_id()));
+    run_for(10s);
   }
 
   const Objects blocks = create_objects(60);
@@ -184,19 +191,45 @@ TEST(StripeAbsentMemberTest, StripeIsKeptIfOnlyTheAbsentMembersMakeItDecodable) 
   EXPECT_EQ(cluster.count_drop_lists(), 0);
 }
 
-TEST(StripeAbsentMemberTest, StripeIsKeptUntilTheMembersOfAChangedGroupAreSynchronized) {
+TEST(StripeAbsentMemberTest, DeadStripeIsDroppedIfANodeJoinsWhileAMemberIsDown) {
   SingleStripeCluster cluster;
-  cluster.get_store_host(cluster.members[0]).kill();
-  ASSERT_OK(cluster.restart_node(cluster.add_node().get_id()));
-  cluster.run_for(10s);
-  EXPECT_FALSE(cluster.collect_stripes({}).ok());
-  EXPECT_GE(cluster.count_fragments(), 4);
+  cluster.change_group_while_member_is_down();
+  EXPECT_OK(cluster.collect_stripes({}));
+  EXPECT_EQ(cluster.count_fragments(), 0);
   ASSERT_OK(cluster.restart_node(cluster.members[0]));
-  ASSERT_OK(cluster.wait_and_check_redundancy(cluster.blocks));
-  cluster.get_store_host(cluster.get_members(cluster.blocks[0]).front()).kill();
+  ASSERT_OK(cluster.wait_until_repaired());
+  EXPECT_OK(cluster.run_cycle({}));
+  EXPECT_EQ(cluster.count_fragments(), 0);
+}
+
+TEST(StripeAbsentMemberTest, SurvivorsAreCopiedWhileOneMemberIsLostAndOneIsDown) {
+  SingleStripeCluster cluster;
+  const StoreCluster::Objects survivors(cluster.blocks.begin(), cluster.blocks.begin() + 10);
+  for (const NodeId id : std::span(cluster.members).first(2)) cluster.get_store_host(id).kill();
+  cluster.set_node_state(cluster.members[0], meta::NODE_STATE_LOST);
+  cluster.run_for(10s);
+  EXPECT_OK(cluster.collect_stripes(survivors));
+  EXPECT_EQ(cluster.count_fragments(), 0);
+  EXPECT_OK(cluster.read_and_compare(survivors));
+}
+
+TEST(StripeAbsentMemberTest, MembersOfAChangedGroupKeepTheirMarksThroughARestart) {
+  SingleStripeCluster cluster(/*node_count=*/5, /*publish_interval=*/500ms);
+  cluster.change_group_while_member_is_down();
+  for (const NodeId id : cluster.get_running_store_ids()) ASSERT_OK(cluster.restart_node(id));
+  cluster.run_for(10s);
   cluster.epoch = cluster.begin_epoch();
   EXPECT_OK(cluster.collect_stripes({}));
   EXPECT_EQ(cluster.count_fragments(), 0);
+}
+
+TEST(StripeAbsentMemberTest, UsedStripeOfAChangedGroupIsKeptWhileAMemberIsDown) {
+  SingleStripeCluster cluster;
+  ASSERT_OK(cluster.put(cluster.blocks, cluster.epoch));
+  cluster.change_group_while_member_is_down();
+  cluster.collect_stripes({}).IgnoreError();
+  EXPECT_GE(cluster.count_fragments(), 4);
+  EXPECT_OK(cluster.read_and_compare(cluster.blocks));
 }
 
 }  // namespace

@@ -25,7 +25,13 @@ examines only those. They are on a drop list by then, so no put can use them aga
 | Ignore the stripes that are newer than the erasure | Rejected. Their ids have the writer's time, so the result would depend on clocks. |
 | Overwrite files before deleting them | Rejected. A flash device or a copy-on-write file system keeps the old blocks anyway. The documentation names `fstrim`. |
 
-**Limits.** A mark has 52 bits within its partition, so a dead block survives with a probability of the partition's live records divided by 2^52.
-A weekly scrub that runs between the sweeps of two owners can copy a dead object back. The index keeps the hashes of erased blocks until its runs are merged.
+**Scrubs.** At first, a scrub between the sweeps of two owners copied dead records back, with a mark that kept them through the cycle. A node now closes its `ScrubGate` from the request to the end of the exact cycle.
+The weekly scrub waits there, for at most its interval, since an erasure can be abandoned. `cluster scrub` does not wait: it forces the gate, which makes the cycle inexact, and the next one waits for the scrub.
+Repeating the cycle after any scrub's copy was rejected, because under load a scrub also copies the puts in flight, for days. The exact sweep now precedes the check of duplicate locators, which could copy a false positive in the same way.
 
-**Tests.** `ErasureTest`, `ErasureRulesTest`, `ReplacesItsFilesOnceTheirBatchesAreFolded` and `test_purge_and_erasure_leave_no_data_on_any_node`.
+**Folds.** While old log files remain, the command runs the expiry pass of a cycle every 5 s, which folds every stream. It used to wait for `max_fold_delay`.
+
+**Limits.** A mark has 52 bits within its partition, so a dead block survives with a probability of the partition's live records divided by 2^52.
+The index keeps the hashes of erased blocks until its runs are merged.
+
+**Tests.** `ErasureTest`, `ErasureScrubTest`, `ErasureRulesTest`, `ReplacesItsFilesOnceTheirBatchesAreFolded` and `test_purge_and_erasure_leave_no_data_on_any_node`.

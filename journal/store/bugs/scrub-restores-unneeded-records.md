@@ -1,6 +1,6 @@
 # A scrub restores unneeded records after a refill or a crash
 
-Date: 2027-01-10. Commit: c13bd39f. Status: limit.
+Date: 2027-01-10. Commit: c13bd39f. Status: fixed.
 
 **Symptom.** In [an independent check](../../testing/measurements/independent-check-of-stripes-and-recovery.md#failed-runs), four scrubs restored 1,240 to 10,491 copies at the health `ok`.
 If anything had needed those records, two losses could have destroyed it.
@@ -42,17 +42,18 @@ Their only holders were wiped before that walk, and all references had full redu
 
 Both err on the side of keeping data. The ledger is right to ignore these records, but the copy check does not know which records are needed.
 
-## Why the scrub is unchanged
+## Options
 
-| option | why not |
+| option | verdict |
 |---|---|
 | Restore only what a walk reaches | The walk reaches the hashes of surplus records, so 97% of the 5,661 copies would remain. |
 | Skip a copy whose block has a readable locator | Compaction can fall back to copies while the old stripe is still readable, and then the copies are the needed record. |
 | Skip what the last walk did not mark | A node keeps those marks only until the cycle ends, and they omit newer puts. |
-| Run the scrub's cycle before its copy check | A missing live copy would wait for a whole cycle. A sweep also completes duplicate records itself, so the same bytes would move, uncounted. |
+| **Run the scrub's cycle before its copy check** | Chosen, after it had first been rejected. A copy that is missing unnoticed now waits for that cycle, about 14 h at full scale after 39 h of reading packs. Damaged copies are restored before it. The sweep completes duplicate records itself, uncounted. |
 | Let a repair's put pass on only its source's marks | It removes the first cause, but changes what a sweep may delete. It needs a safety rule and a model, and was not tried. |
 
-The cost is some space and traffic until later cycles. `restored_copies` therefore does not show lost redundancy. `varve_gc_incomplete_partitions_total` shows a referenced object that an owner lacks, but also rises during a refill.
+The weekly scrub has no cycle, and still copies such records. So does `cluster scrub` if `gc_interval` is zero, since its cycle then sweeps nothing. `varve_gc_incomplete_partitions_total` shows a referenced object that an owner lacks, but also rises during a refill.
 
 **Tests.** `UnevenGarbageTest` refills two nodes during a cycle in the simulator, with copies and with stripes. A scrub then restores over 100 copies, or none after one more sweep, and without a scrub the live blocks survive each of the ten pairs of losses.
+With its cycle, a scrub restores only the one referenced copy that the test has dropped. The fault runs above were not repeated.
 It has only unreferenced records. No simulator test of this entry has surplus ones.

@@ -31,7 +31,14 @@ and the remaining probes succeed. The put's second round excludes this, because 
 **Cost.** A batch of up to 256 dead stripes, or of 4,096 survivors, takes two writes of etcd and a read by each member. A page of victims takes two more writes, and another read by each member.
 A node that cannot reach etcd counts as absent. While a member is absent, a stripe is copied only if that frees space on the others, and only if they can decode it.
 
-**Still open.** Members become synchronized only by a comparison with all of them, so a group that changes while one is down waits for its return or its loss.
+**Groups that change while a member is down.** Members become synchronized only by a comparison with all of them, so at first such a group waited for that member's return or loss.
+But step 2 needs only the marks, and a put marks every member of whichever table it uses. A member that has kept its index since its last comparison, without a loss, therefore has all marks.
+It now says so, from cluster version 3 on, and counts for the quorum. It does not count as synchronized, so the fragments that it lacks prove nothing.
+
+The table records since which version each member has had its index. A node cannot tell that itself: while it is down, it can be replaced and then given its index back.
+A controller of an older release drops that field, which makes every member date from the group's last change. The model passes with members that stay synchronized through the change.
+
+**Still open.** A new member, and one that was rolled back, count only after a comparison. With too few others, the group still waits.
 If the substitute of a failed collector fails too, its groups wait for the next cycle.
 
 **Tests.** `StripeAbsentMemberTest`, `DeadStripeIsDroppedWhileTwoNodesAtATimeAreDown` and `DeadStripeIsDroppedWhileTheCollectorOfItsGroupIsDown`. The tests of the deleted rules were replaced by those in [the safety rules](../safety-rules.md).

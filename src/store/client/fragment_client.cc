@@ -229,9 +229,8 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
       !is_rule_enforced("stripe.partial_listing_needs_synchronized_members");
   const auto has_failed = [&](NodeId id) { return failed_ids.contains(id); };
   if (may_omit_other_nodes && std::ranges::none_of(group.members, has_failed)) page.status = {};
-  page.has_synchronized_quorum =
-      page.synchronized_ids.size() >= group.code.data_count ||
-      !is_rule_enforced("stripe.absent_member_needs_synchronized_quorum");
+  page.has_mark_quorum = page.marked_ids.size() >= group.code.data_count ||
+                         !is_rule_enforced("stripe.absent_member_needs_synchronized_quorum");
   find_partial_stripes(group, page);
   // The recovery of a member also changes the table. Otherwise each could respond to both rounds
   // between a rollback and its repair, and an intact stripe would look lost.
@@ -239,7 +238,7 @@ Task<InventoryPage> FragmentClient::list_stripes(Request request, const Partitio
       is_rule_enforced("stripe.listing_needs_newest_table")) {
     page.status.Update(
         make_error(StatusCode::kUnavailable, "table_version={} is stale", table.version));
-    page.has_synchronized_quorum = false;
+    page.has_mark_quorum = false;
   }
   const auto has_excluded_device = [&](const auto& member) {
     return peers_.has_excluded_device(member.first);
@@ -306,7 +305,9 @@ Task<Status> FragmentClient::add_inventory(Request request, InventoryRange& rang
         .insert({id.index, request.node_id});
     stripe.is_used |= entry.state == ListedState::used && header.gc_epoch == page.gc_epoch;
   }
-  if (header.is_synchronized != 0) page.synchronized_ids.insert(request.node_id);
+  if (header.member_state == MemberState::synchronized)
+    page.synchronized_ids.insert(request.node_id);
+  if (header.member_state != MemberState::unknown) page.marked_ids.insert(request.node_id);
   co_return Status();
 }
 

@@ -42,14 +42,15 @@ struct InventoryPage {
   std::map<StripeId, StripeInventory> stripes;
   std::optional<InventoryRange> remaining_range;
   GcEpoch gc_epoch{};                 // The newest that any node has observed.
-  std::set<NodeId> synchronized_ids;  // See InventoryHeader::is_synchronized.
+  std::set<NodeId> synchronized_ids;  // See MemberState.
+  std::set<NodeId> marked_ids;        // These have all marks, and include synchronized_ids.
   // Ok if the page has every fragment that the table's members had throughout the listing. Nodes
   // outside the group may be missing if so many members are synchronized that they can decode
   // every stripe, and have every mark, on which a put has relied.
   Status status;
-  // As many members are synchronized as can decode a stripe. Whichever other nodes have failed,
+  // As many members have all marks as can decode a stripe. Whichever other nodes have failed,
   // is_used then reveals every put that has relied on a stripe.
-  bool has_synchronized_quorum = false;
+  bool has_mark_quorum = false;
   // Every store node has responded or is removed, so that no fragment can return.
   bool proves_absence = false;
   std::set<NodeId> failed_ids;  // The nodes of the table that have not responded.

@@ -204,6 +204,17 @@ class GroupAssigner {
   bool needs_copies_ = false;
 };
 
+// previous is null for a new group, all of whose members date from its change_version.
+void update_member_versions(const StripeGroup* previous, StripeGroup& group) {
+  if (previous == nullptr) return;
+  group.member_versions.resize(group.members.size());
+  for (size_t index = 0; index < group.members.size(); ++index) {
+    group.member_versions[index] = group.members[index] == previous->members[index]
+                                       ? previous->get_member_version(index)
+                                       : group.change_version;
+  }
+}
+
 }  // namespace
 
 void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table) {
@@ -222,6 +233,8 @@ void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table)
         index >= previous.groups.size() || group != previous.groups[index] ||
         table.needs_narrowing(group) || previous.needs_narrowing(group)) {
       group.change_version = table.version;
+      update_member_versions(index < previous.groups.size() ? &previous.groups[index] : nullptr,
+                             group);
     }
   }
 }

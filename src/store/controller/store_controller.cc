@@ -239,12 +239,14 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
   co_return status;
 }
 
-Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context) {
+Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context,
+                                       std::function<Task<>()> run_cycle) {
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   std::map<NodeId, meta::NodeRecord> nodes = get_store_nodes(context.membership);
   ScrubSummary summary;
   for (const ScrubPhase phase :
        {SCRUB_PHASE_VERIFY_PACKS, SCRUB_PHASE_CHECK_LOCATORS, SCRUB_PHASE_CHECK_COPIES}) {
+    if (phase == SCRUB_PHASE_CHECK_LOCATORS && run_cycle) co_await run_cycle();
     std::vector<Task<Result<StoreScrubResponse>>> requests;
     requests.reserve(nodes.size());
     for (const auto& [id, record] : nodes) {

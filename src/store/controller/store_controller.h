@@ -28,6 +28,9 @@ Task<> maintain_partition_table(meta::NodeContext context, BlockLayout layout);
 Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration timeout = 1s);
 
 // Has every store node verify its packs, and then restore the copies that other nodes lack.
-Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context);
+// run_cycle runs in between. Without its sweep, an owner that has kept garbage or a surplus record
+// through a refill or a crash would have that restored too.
+Task<Result<ScrubSummary>> scrub_store(meta::NodeContext context,
+                                       std::function<Task<>()> run_cycle = {});
 
 }  // namespace varve::store

@@ -80,6 +80,8 @@ Result<PartitionTable> PartitionTable::parse(const meta::KeyValue& entry) {
     group.code = {data_count, width - data_count};
     group.change_version = TableVersion{group_record.change_version()};
     group.exceeds_domain_limit = group_record.exceeds_domain_limit();
+    for (const uint32_t version : group_record.member_versions())
+      group.member_versions.push_back(TableVersion{version});
   }
   return table;
 }
@@ -107,6 +109,8 @@ std::string PartitionTable::serialize() const {
     group_record.set_data_count(group.code.data_count);
     group_record.set_change_version(get_value(group.change_version));
     group_record.set_exceeds_domain_limit(group.exceeds_domain_limit);
+    for (const TableVersion version : group.member_versions)
+      group_record.add_member_versions(get_value(version));
   }
   return record.SerializeAsString();
 }

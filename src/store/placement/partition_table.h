@@ -72,6 +72,9 @@ struct StripeGroup {
   bool is_within(const absl::flat_hash_set<NodeId>& ids) const {
     return std::ranges::all_of(members, [&](NodeId id) { return ids.contains(id); });
   }
+  TableVersion get_member_version(size_t index) const {
+    return index < member_versions.size() ? member_versions[index] : change_version;
+  }
 
   friend bool operator==(const StripeGroup&, const StripeGroup&) = default;
 
@@ -82,6 +85,8 @@ struct StripeGroup {
   TableVersion change_version{};
   // A failure domain has more members than parity_count, which only a narrower code can avoid.
   bool exceeds_domain_limit = false;
+  // Each of members has had its index in every table since this one. Empty if that is unknown.
+  std::vector<TableVersion> member_versions{};
 };
 
 // Where objects belong. A published table is immutable, so any thread may read it.

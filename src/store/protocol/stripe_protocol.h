@@ -35,12 +35,20 @@ struct InventoryRange {
   uint64_t last_key = 0;
 };
 
+enum class MemberState : uint64_t {
+  unknown = 0,
+  // The node is a member, and has compared the group since its start, its last loss and the
+  // group's last change. It has all its marks, and all its fragments but the unrecoverable ones.
+  synchronized = 1,
+  // It has compared the group since its last loss, and has kept its index through the changes
+  // since. So every put that relies on a stripe has marked its fragment. From cluster version 3.
+  has_all_marks = 2,
+};
+
 struct InventoryHeader {
   uint64_t last_key = 0;  // The entries that follow are complete through this sort key.
   GcEpoch gc_epoch{};
-  // The node is a member, and has compared the group since its start, its last loss and the
-  // group's last change. It has all its marks, and all its fragments but the unrecoverable ones.
-  uint64_t is_synchronized = 0;
+  MemberState member_state = MemberState::unknown;
 };
 
 struct SmallObjectListHeader {

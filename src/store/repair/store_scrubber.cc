@@ -73,7 +73,12 @@ Task<> StoreScrubber::run_requested_scrub(StoreScrubRequest request, RequestedSc
   } else if (request.phase() == SCRUB_PHASE_CHECK_LOCATORS) {
     scrub.result = co_await check_locators();
   } else {
-    scrub.result = co_await check_copies();
+    // As one step, so that an erasure waits for its end instead of repeating cycles.
+    StoreScrubResponse response;
+    const Status status =
+        co_await stripes_.scrub_gate.run_step(check_copies(/*gate_timeout=*/{}, response), {});
+    response.set_is_finished(true);
+    scrub.result = status.ok() ? Result<StoreScrubResponse>(response) : status;
   }
   scrub.end_time = context_.runtime.get_monotonic_time();
   has_scrub_ended_.notify_all();
@@ -93,8 +98,10 @@ Task<> StoreScrubber::scrub_periodically() {
         co_await verify_packs(std::max(required_rate, options_.periodic_scrub_bytes_per_second));
     // Before the check of the copies, which would bring back what other owners have yet to drop.
     if (result.ok()) result = co_await check_locators();
-    if (result.ok()) result = co_await check_copies();
-    spdlog::info("periodic scrub ended: node_id={} status={}", context_.node_id, result.status());
+    // The timeout ends the wait for an erasure that has been abandoned.
+    Status status = result.status();
+    if (status.ok()) status = co_await check_copies(/*gate_timeout=*/interval, *result);
+    spdlog::info("periodic scrub ended: node_id={} status={}", context_.node_id, status);
   }
 }
 
@@ -141,10 +148,16 @@ Task<> StoreScrubber::restore_damaged_copies(StoreScrubResponse& response) {
       .IgnoreError();
 }
 
-Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
-  StoreScrubResponse response;
-  response.set_is_finished(true);
+Task<Status> StoreScrubber::check_copies(Duration gate_timeout, StoreScrubResponse& response) {
+  const auto run_step = [&](Task<Status> step) {
+    return stripes_.scrub_gate.run_step(std::move(step), gate_timeout);
+  };
+  const uint64_t initial_fragment_count = stripes_.repairer.get_restored_fragment_count();
   Status first_error = co_await stripes_.scrubber.scrub_fragments(response);
+  for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index)
+    first_error.Update(co_await run_step(stripes_.repairer.check_group(index)));
+  response.set_restored_copy_count(stripes_.repairer.get_restored_fragment_count() -
+                                   initial_fragment_count);
   std::vector<Hash> hashes;
   for (const PartitionIndex partition : admission_.get_held_partitions()) {
     for (std::optional<uint64_t> cursor = 0; cursor;) {
@@ -154,12 +167,11 @@ Task<Result<StoreScrubResponse>> StoreScrubber::check_copies() {
       append_needed_keys(page.hashes, stripes_.locator_scrubber, hashes);
       cursor = page.next_cursor;
       if (hashes.size() < options_.repair_step_hash_count) continue;
-      first_error.Update(co_await copy_to_owners(std::exchange(hashes, {}), response));
+      first_error.Update(co_await run_step(copy_to_owners(std::exchange(hashes, {}), response)));
     }
   }
-  first_error.Update(co_await copy_to_owners(std::move(hashes), response));
-  if (!first_error.ok()) co_return first_error;
-  co_return response;
+  first_error.Update(co_await run_step(copy_to_owners(std::move(hashes), response)));
+  co_return first_error;
 }
 
 Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,

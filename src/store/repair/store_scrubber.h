@@ -31,7 +31,8 @@ class StoreScrubber {
   Task<> scrub_periodically();
   Task<Result<StoreScrubResponse>> verify_packs(uint64_t bytes_per_second);
   Task<Result<StoreScrubResponse>> check_locators();
-  Task<Result<StoreScrubResponse>> check_copies();
+  // Each step that can copy records waits for an erasure for at most gate_timeout.
+  Task<Status> check_copies(Duration gate_timeout, StoreScrubResponse& response);
   // Returns the locator keys whose blocks are live and have no other local record.
   Task<std::vector<Hash>> select_required_locators(std::vector<Hash> keys,
                                                    const LiveBlockFinder& find_live_blocks);

@@ -48,12 +48,15 @@ void StripeRepairer::restore_comparisons(const StripeReport& report) {
     states_[index] = {.compared_version = TableVersion{report.table_version()},
                       .redundancy = Redundancy::complete,
                       .has_merged_marks = true,
+                      .marks_version = TableVersion{report.table_version()},
                       .unrecoverable_ids = std::make_shared<std::vector<FragmentId>>()};
   }
   for (const auto* indexes : {&report.incomplete_groups(), &report.narrowing_groups(),
                               &report.undecodable_groups(), &report.awaiting_groups()}) {
     for (const GroupIndex index : *indexes) states_.erase(index);
   }
+  for (const GroupIndex index : report.marked_groups())
+    states_[index].marks_version = TableVersion{report.table_version()};
 }
 
 void StripeRepairer::start(StoreService& service, rpc::RpcServer& server) {
@@ -73,6 +76,26 @@ Task<> StripeRepairer::sample_latency_continuously() {
 void StripeRepairer::invalidate_group(GroupIndex group_index) {
   GroupState& state = states_[group_index];
   state = {.invalidation_count = state.invalidation_count + 1};
+}
+
+void StripeRepairer::repeat_comparison(GroupIndex group_index) {
+  const std::optional<TableVersion> marks_version = states_[group_index].marks_version;
+  invalidate_group(group_index);
+  states_[group_index].marks_version = marks_version;
+}
+
+// A put relies on a stripe only if every member has marked its fragment, under whichever table. So
+// a member that a change has not replaced needs no comparison, which any absent node would delay.
+std::optional<TableVersion> StripeRepairer::find_marks_version(GroupIndex group_index) {
+  observe_losses();
+  const PartitionTable& table = *placement_.get_table();
+  if (group_index >= table.groups.size()) return std::nullopt;
+  const StripeGroup& group = table.groups[group_index];
+  const size_t index = std::ranges::find(group.members, context_.node_id) - group.members.begin();
+  const std::optional<TableVersion> version = states_[group_index].marks_version;
+  if (index == group.members.size() || version < group.get_member_version(index))
+    return std::nullopt;
+  return version;
 }
 
 void StripeRepairer::observe_losses() {
@@ -132,6 +155,9 @@ StripeReport StripeRepairer::create_report() {
     if (awaits_handoff || needs_handoff(table, index)) report.add_moving_groups(index);
     if (awaits_handoff) report.add_awaiting_groups(index);
     if (is_member && state.has_unrecoverable_fragments()) report.add_undecodable_groups(index);
+    const bool is_settled = redundancy == Redundancy::complete && !state.recheck_time &&
+                            !state.has_unrecoverable_fragments();
+    if (!is_settled && find_marks_version(index)) report.add_marked_groups(index);
   }
   return report;
 }
@@ -164,7 +190,7 @@ Task<> StripeRepairer::recheck_unrecoverable_fragments(const PartitionTable& tab
   LackingFragments lacking;
   const Result<Redundancy> redundancy =
       co_await synchronize_group(table, group_index, Scope::all_stripes, lacking);
-  if (redundancy.ok() && !lacking.has_failed_node) invalidate_group(group_index);
+  if (redundancy.ok() && !lacking.has_failed_node) repeat_comparison(group_index);
 }
 
 // Collection drops the remains of a stripe only on the nodes that have them.
@@ -228,6 +254,10 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
     }
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
     state.awaits_handoff = lacking.awaits_handoff;
+    if (state.redundancy != Redundancy::incomplete && !lacking.awaits_handoff &&
+        table.groups[group_index].has_member(context_.node_id)) {
+      state.marks_version = table.version;
+    }
     if (state.redundancy != Redundancy::incomplete) state.missing_fragment_count = 0;
     status = redundancy.status();
   } else if (state.recheck_time && *state.recheck_time <= context_.runtime.get_monotonic_time()) {

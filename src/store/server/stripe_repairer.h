@@ -24,7 +24,11 @@ class StripeRepairer {
   void start(StoreService& service, rpc::RpcServer& server);
   // Makes the group count as unrepaired until it has been compared again.
   void invalidate_group(GroupIndex group_index);
-  // Returns null unless InventoryHeader::is_synchronized holds, and another pointer after each
+  // Like invalidate_group, for a node that has lost no mark.
+  void repeat_comparison(GroupIndex group_index);
+  // Returns a table version since which this node has had all marks of the group, if it has them.
+  std::optional<TableVersion> find_marks_version(GroupIndex group_index);
+  // Returns null unless MemberState::synchronized holds, and another pointer after each
   // comparison.
   std::shared_ptr<const std::vector<FragmentId>> find_unrecoverable_fragments(
       GroupIndex group_index);
@@ -62,6 +66,8 @@ class StripeRepairer {
     Redundancy redundancy = Redundancy::incomplete;
     bool awaits_handoff = false;  // Also if redundancy is more severe.
     bool has_merged_marks = false;
+    // Of the last comparison that left this node, as a member, with every mark.
+    std::optional<TableVersion> marks_version{};
     TableVersion handed_off_version{};
     uint64_t missing_fragment_count = 0;
     uint64_t handoff_bytes = 0;  // An estimate of what this node has yet to hand off.

@@ -135,7 +135,7 @@ FragmentService::Response FragmentService::put_fragment(bool is_used, Request& r
   VARVE_CO_RETURN_IF_ERROR(co_await put);
   // A comparison under the new table may have missed the fragment, and cleared this node's debt.
   if (const Status status = check_routing(request, keys); !status.ok()) {
-    repairer_.invalidate_group(decode_fragment_key(keys.front()).stripe_id.group_index);
+    repairer_.repeat_comparison(decode_fragment_key(keys.front()).stripe_id.group_index);
     co_return status;
   }
   co_return BufferChain();
@@ -232,13 +232,21 @@ FragmentService::Response FragmentService::list_fragments(Request& request) {
   store_.observe_epoch(request.header.gc_epoch);
   InventoryHeader header{.gc_epoch = store_.get_epoch()};
   const auto unrecoverable_ids = repairer_.find_unrecoverable_fragments(group_index);
+  const std::optional<TableVersion> marks_version = repairer_.find_marks_version(group_index);
+  const uint64_t loss_count = store_.get_loss_count();
   VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
                             co_await store_.list_fragments(range.first_key, range.last_key));
   header.last_key = page.next_cursor ? *page.next_cursor - 1 : range.last_key;
   VARVE_CO_ASSIGN_OR_RETURN(const auto is_used,
                             co_await store_.find_used(page.hashes, header.gc_epoch));
-  header.is_synchronized = unrecoverable_ids != nullptr &&
-                           unrecoverable_ids == repairer_.find_unrecoverable_fragments(group_index);
+  if (unrecoverable_ids &&
+      unrecoverable_ids == repairer_.find_unrecoverable_fragments(group_index)) {
+    header.member_state = MemberState::synchronized;
+  } else if (marks_version && marks_version == repairer_.find_marks_version(group_index) &&
+             loss_count == store_.get_loss_count() &&
+             membership_.has_version(meta::ClusterVersion::v3)) {
+    header.member_state = MemberState::has_all_marks;
+  }
   ByteWriter writer;
   writer.write(header);
   for (size_t index = 0; index < page.hashes.size(); ++index) {

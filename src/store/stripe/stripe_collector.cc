@@ -37,6 +37,16 @@ double compute_freed_ratio(double garbage_ratio, double expansion, double put_ex
   return 1 - (1 - garbage_ratio) * put_expansion / expansion;
 }
 
+// True if enough members to decode a stripe have responded, and none has a fragment. A group that
+// is created while a member is down stays so, and cannot be compared until that member returns.
+bool is_range_empty(const PartitionTable& table, InventoryRange range, const InventoryPage& page) {
+  const StripeGroup& group = table.groups[range.first_key / get_fragment_sort_key(1, 0)];
+  const auto has_failed = [&](NodeId id) { return page.failed_ids.contains(id); };
+  return page.stripes.empty() &&
+         std::cmp_less_equal(std::ranges::count_if(group.members, has_failed),
+                             group.code.parity_count);
+}
+
 }  // namespace
 
 // Gives each group to the member that has the fewest groups of its code so far.
@@ -180,7 +190,8 @@ Task<Status> StripeCollector::collect_selection(Selection selection) {
                            collection_.epoch, page.gc_epoch);
     }
     // The nodes that have not responded may be the only ones that know of a stripe's use.
-    if (!page.status.ok() && !page.has_synchronized_quorum) {
+    if (!page.status.ok() && !page.has_mark_quorum &&
+        (collection_.erasure || !is_range_empty(*table, *range, page))) {
       transient_error_.Update(page.status);
       unlisted_selections_.push_back({*range, std::move(selection.ids)});
       break;

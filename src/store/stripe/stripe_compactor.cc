@@ -150,10 +150,10 @@ Task<> StripeCompactor::confirm_victims(std::span<Victim> victims) {
     const InventoryRange range{get_key(victims.front()), get_key(victims.back())};
     InventoryPage page =
         co_await fragments_.list_stripes(request_, *table, range, victims.front().list->revision);
-    Status status = page.has_synchronized_quorum ? Status() : page.status;
+    Status status = page.has_mark_quorum ? Status() : page.status;
     // All members must have lacked the mark at one moment. Otherwise each can respond between a
     // rollback and the comparison that restores its marks.
-    if (!page.has_synchronized_quorum && restarts.has_any_restarted(group.members) &&
+    if (status.ok() && !page.has_mark_quorum && restarts.has_any_restarted(group.members) &&
         is_rule_enforced("stripe.retirement_spans_no_restart")) {
       status = absl::UnavailableError("a store node has restarted during a retirement");
     }
@@ -351,7 +351,6 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
                                   (estimate_put_expansion(placement_, peers_) + min_freeing_ratio);
   const bool frees_space =
       batch.has_duplicates || static_cast<double>(batch.stored_bytes) > min_stored_bytes;
-  Status status = absl::ResourceExhaustedError("a store node is too full for narrowing");
   const auto frees_member = [&](const RetiredStripe& stripe) {
     const StripeGroup& group = placement_.get_table()->groups[stripe.id.group_index];
     return can_free_full_member(placement_, peers_, group);
@@ -360,10 +359,14 @@ Task<Status> StripeCompactor::put_survivors(Batch& batch) {
     const PartitionTable& table = *placement_.get_table();
     return table.needs_narrowing(table.groups[stripe.id.group_index]);
   };
+  const bool is_narrowing = std::ranges::any_of(batch.stripes, is_narrowed);
+  Status status = absl::ResourceExhaustedError(
+      is_narrowing ? "a store node is too full for narrowing"
+                   : "the store nodes are too full to copy stripes that have little garbage");
   // Narrowing only restores spare redundancy, so it ends while clients still have space.
-  const bool has_space = has_space_for_batches(placement_, peers_) &&
-                         (std::ranges::none_of(batch.stripes, is_narrowed) ||
-                          has_space_for_narrowing(placement_, peers_, /*byte_count=*/0));
+  const bool has_space =
+      has_space_for_batches(placement_, peers_) &&
+      (!is_narrowing || has_space_for_narrowing(placement_, peers_, /*byte_count=*/0));
   if (frees_space || has_space ||
       (!batch.stripes.empty() && std::ranges::all_of(batch.stripes, frees_member))) {
     status = co_await put_and_record(

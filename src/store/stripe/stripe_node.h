@@ -2,6 +2,7 @@
 
 #include "store/stripe/fragment_service.h"
 #include "store/stripe/locator_scrubber.h"
+#include "store/stripe/scrub_gate.h"
 #include "store/stripe/stripe_scrubber.h"
 #include "store/stripe/unique_byte_estimator.h"
 
@@ -28,6 +29,7 @@ struct StripeNode {
   StripeScrubber scrubber;
   LocatorScrubber locator_scrubber;
   UniqueByteEstimator unique_bytes;
+  ScrubGate scrub_gate;
 };
 
 }  // namespace varve::store

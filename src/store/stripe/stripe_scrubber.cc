@@ -19,13 +19,10 @@ StripeScrubber::StripeScrubber(meta::NodeContext context, LocalStore& store,
       ranges_(context.runtime, placement, peers, Priority::scrub) {}
 
 Task<Status> StripeScrubber::scrub_fragments(StoreScrubResponse& response) {
-  const uint64_t initial_count = repairer_.get_restored_fragment_count();
   Status status;
   for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
     status.Update(co_await scrub_group(index, response));
   }
-  response.set_restored_copy_count(response.restored_copy_count() +
-                                   repairer_.get_restored_fragment_count() - initial_count);
   co_return status;
 }
 
@@ -46,7 +43,6 @@ Task<Status> StripeScrubber::scrub_group(GroupIndex group_index, StoreScrubRespo
     }
     cursor = page.next_cursor;
   }
-  status.Update(co_await repairer_.check_group(group_index));
   co_return status;
 }
 

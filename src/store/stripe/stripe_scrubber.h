@@ -12,8 +12,8 @@ class StripeScrubber {
   StripeScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                  StorePeers& peers, StripeRepairer& repairer);
 
-  // Verifies every hash in the data fragments and a random range of each parity fragment. Replaces
-  // the fragments that are wrong or missing, and adds their counts to response.
+  // Verifies every hash in the data fragments and a random range of each parity fragment. Drops
+  // the wrong fragments, which repair then replaces, and adds their count to response.
   Task<Status> scrub_fragments(StoreScrubResponse& response);
 
  private:

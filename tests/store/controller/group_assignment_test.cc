@@ -149,6 +149,23 @@ TEST(GroupAssignmentTest, NodeThatReturnsMakesEveryGroupCompareAgain) {
   });
 }
 
+TEST(GroupAssignmentTest, MemberVersionChangesWheneverTheMemberDoes) {
+  const PartitionTable table = update_table({}, create_group_members(20, 20));
+  const PartitionTable shrunk = update_table(table, create_group_members(19, 20));
+  const PartitionTable regrown = update_table(shrunk, table.members);
+  for (size_t group_index = 0; group_index < table.groups.size(); ++group_index) {
+    const StripeGroup& group = regrown.groups[group_index];
+    for (size_t index = 0; index < group.members.size(); ++index) {
+      TableVersion expected_version = regrown.version;
+      for (const PartitionTable* earlier : {&shrunk, &table}) {
+        if (earlier->groups[group_index].members[index] != group.members[index]) break;
+        expected_version = earlier->version;
+      }
+      EXPECT_EQ(group.get_member_version(index), expected_version);
+    }
+  }
+}
+
 TEST(GroupAssignmentTest, MemberWithoutReplacementKeepsItsIndexUntilItReturns) {
   const PartitionTable table = update_table({}, create_group_members(5, 5));
   const PartitionTable shrunk = update_table(table, create_group_members(4, 5));
