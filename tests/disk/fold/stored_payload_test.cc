@@ -1,4 +1,5 @@
 #include "disk/nbd_disk_cluster.h"
+#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -58,6 +59,37 @@ TEST(StoredPayloadTest, LargeUnalignedWriteBypassesTheLog) {
   cluster.get_host(0).kill();
   EXPECT_OK(cluster.check_contents(1, "large", expected));
   EXPECT_OK(cluster.check_contents(1, "large@2", expected));
+}
+
+// The stripes' counterpart is StripedPayloadTest.DuplicateIsWrittenInFullAndItsFoldDiscardsIt.
+TEST(StoredPayloadTest, DurationOfAReplicatedWriteDoesNotRevealADuplicate) {
+  NbdDiskCluster cluster(/*is_shared=*/false);
+  constexpr Duration device_latency = 10ms;
+  for (size_t index = 0; index < DiskCluster::node_count; ++index)
+    cluster.get_host(index).get_disk().get_options().latency = {device_latency, device_latency};
+  // Returns the shortest of several writes, of which each may also wait for background work.
+  const auto measure_writes = [&](const std::string& name) {
+    EXPECT_OK(cluster.create_disk(name, mebibyte));
+    const auto client = cluster.connect_stock(NbdDiskCluster::owner_address, name).value();
+    Duration min_duration = Duration::max();
+    for (int write_index = 0; write_index < 8; ++write_index) {
+      std::string bytes;
+      while (bytes.size() < mebibyte) bytes += fmt::format("{} {} ", write_index, bytes.size());
+      bytes.resize(mebibyte);
+      const Duration start_time = cluster.get_time();
+      EXPECT_OK(cluster.write(*client, bytes));
+      min_duration = std::min(min_duration, cluster.get_time() - start_time);
+      cluster.run_for(1s);
+    }
+    return min_duration;
+  };
+  const Duration new_duration = measure_writes("first");
+  const Duration duplicate_duration = measure_writes("second");
+  expect_known_failure("the duplicate is faster", [&] {
+    if (duplicate_duration > new_duration - device_latency / 2) return Status();
+    return make_error(StatusCode::kInternal, "the duplicate is faster: {} ms against {} ms",
+                      duplicate_duration / 1ms, new_duration / 1ms);
+  });
 }
 
 // A successor of the former release would take the reference for one of fewer blocks.
