@@ -78,12 +78,18 @@ Task<Result<std::vector<KeyValue>>> EtcdStore::get_in_batch(GetQueue& queue,
     tasks_.spawn(send_batch(queue, queue.open_batch));
   }
   const std::shared_ptr<GetBatch> batch = queue.open_batch;
-  const size_t first_index = batch->keys.size();
-  std::ranges::move(keys, std::back_inserter(batch->keys));
+  // Work on many disks reads the same stream or operation for each, and etcd's cost is per key.
+  std::vector<size_t> indexes;
+  for (std::string& key : keys) {
+    indexes.push_back(std::ranges::find(batch->keys, key) - batch->keys.begin());
+    if (indexes.back() == batch->keys.size()) batch->keys.push_back(std::move(key));
+  }
   while (!batch->values) co_await batch->has_values.wait();
   VARVE_CO_RETURN_IF_ERROR(batch->values->status());
-  const std::span values = std::span(**batch->values).subspan(first_index, keys.size());
-  co_return std::vector(std::move_iterator(values.begin()), std::move_iterator(values.end()));
+  std::vector<KeyValue> values;
+  values.reserve(indexes.size());
+  for (const size_t index : indexes) values.push_back((**batch->values)[index]);
+  co_return values;
 }
 
 Task<> EtcdStore::send_batch(GetQueue& queue, std::shared_ptr<GetBatch> batch) {

@@ -229,6 +229,21 @@ TEST_F(EtcdStoreTest, CoalescesConcurrentGets) {
   EXPECT_EQ(read_counter.Value() - initial_read_count, 3);
 }
 
+TEST_F(EtcdStoreTest, ConcurrentGetsOfOneKeyReadItOnce) {
+  options_.hedge_delay = 1min;
+  start_cluster(1);
+  put("k1", "value");
+  const double initial_read_count = count_requests("read");
+  std::vector<Task<Result<KeyValue>>> gets;
+  gets.reserve(300);
+  for (int index = 0; index < 300; ++index)
+    gets.push_back(store_->get(fmt::format("k{}", index % 2)));
+  const auto values = run(wait_for_all(std::move(gets)));
+  for (size_t index = 0; index < values.size(); ++index)
+    EXPECT_EQ(values[index].value().value, index % 2 == 1 ? "value" : "") << "index=" << index;
+  EXPECT_EQ(count_requests("read") - initial_read_count, 1);
+}
+
 TEST_F(EtcdStoreTest, CoalescesConcurrentCurrentGetsWithoutChangingTheRevision) {
   start_cluster(1);
   const Revision revision = put("k99", "last");
