@@ -21,10 +21,13 @@ Status check_role_is_not_monitor(const rpc::TlsContext& tls) {
 }
 
 Task<Status> run_function(Session& session, const SessionFunction& function,
-                          node::Path state_directory) {
+                          std::optional<node::Path> gateway_state_directory) {
   std::optional<RevokedNodeMonitor> monitor;
   if (session.tls != nullptr) {
-    monitor.emplace(session.runtime, session.config, *session.tls, std::move(state_directory));
+    const node::Path directory = gateway_state_directory.value_or("");
+    monitor.emplace(session.runtime, session.config, *session.tls,
+                    directory.empty() ? session.config.directory : directory,
+                    /*is_gateway=*/gateway_state_directory.has_value());
     co_await monitor->wait_for_first_check();
   }
   co_return co_await function(session);
@@ -40,7 +43,7 @@ node::Path GlobalOptions::get_cluster_path() const {
 }
 
 Status run_session(const node::ClusterConfig& config, bool is_json, const SessionFunction& function,
-                   const node::Path& state_directory) {
+                   const std::optional<node::Path>& gateway_state_directory) {
   VARVE_ASSIGN_OR_RETURN(const std::unique_ptr<rpc::TlsContext> tls,
                          node::load_tls_context(config));
   if (tls != nullptr) VARVE_RETURN_IF_ERROR(check_role_is_not_monitor(*tls));
@@ -57,19 +60,18 @@ Status run_session(const node::ClusterConfig& config, bool is_json, const Sessio
       {.cluster_id = config.cluster_id,
        .control_addresses = config.list_server_addresses(node::Service::control)});
   Session session{*runtime, config, tls.get(), admin, is_json};
-  return runtime->run(run_function(session, function,
-                                   state_directory.empty() ? config.directory : state_directory));
+  return runtime->run(run_function(session, function, gateway_state_directory));
 }
 
 Status run_session(const GlobalOptions& options, const SessionFunction& function,
-                   const node::Path& state_directory) {
+                   const std::optional<node::Path>& gateway_state_directory) {
   VARVE_ASSIGN_OR_RETURN(const node::ClusterConfig config,
                          node::load_cluster_config(options.get_cluster_path()));
   const auto run_in_project = [&](Session& session) {
     session.project_name = options.project_name;
     return function(session);
   };
-  return run_session(config, options.is_json, run_in_project, state_directory);
+  return run_session(config, options.is_json, run_in_project, gateway_state_directory);
 }
 
 }  // namespace varve::cli

@@ -38,10 +38,11 @@ struct Session {
 using SessionFunction = std::function<Task<Status>(Session&)>;
 
 // Runs function on a new event loop until it ends. With TLS, it first asks the cluster for the
-// revoked nodes, and keeps them in state_directory, by default that of the configuration.
+// revoked nodes, and keeps them in the configuration's directory. Only a gateway passes
+// gateway_state_directory, which replaces that directory unless it is empty.
 Status run_session(const node::ClusterConfig& config, bool is_json, const SessionFunction& function,
-                   const node::Path& state_directory = {});
+                   const std::optional<node::Path>& gateway_state_directory = {});
 Status run_session(const GlobalOptions& options, const SessionFunction& function,
-                   const node::Path& state_directory = {});
+                   const std::optional<node::Path>& gateway_state_directory = {});
 
 }  // namespace varve::cli

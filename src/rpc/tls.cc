@@ -90,6 +90,9 @@ Result<std::unique_ptr<TlsContext>> TlsContext::load(const TlsFiles& files,
   SSL_CTX_set_ciphersuites(
       context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
   SSL_CTX_set_options(context, SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_NO_RENEGOTIATION);
+  // Each handshake would otherwise look up the CA's certificate and send it, and the peer, which
+  // already has it, would decode it.
+  SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN);
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   SSL_CTX_set_cert_verify_callback(context, verify_peer, tls->revocations_.get());
   add_revocation_extension(context, *tls->revocations_);
