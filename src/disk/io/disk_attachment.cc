@@ -46,8 +46,10 @@ class DiskAttachment final : public ReadingAttachment {
   }
 
   ~DiskAttachment() override {
-    disk_.attachments.remove(get_info().session_id, state_,
-                             stream_.context.runtime.get_monotonic_time());
+    const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
+    disk_.attachments.remove(get_info().session_id, state_, now);
+    if (state_.is_resumable && state_.close_reason.ok() && !has_detached_)
+      disk_.attachments.expect_resumption(now + stream_.context.options.resumption_timeout);
   }
 
   // Afterwards, only a client that is still connected can change what this one reads.
@@ -216,6 +218,7 @@ class DiskAttachment final : public ReadingAttachment {
   void detach() override {
     if (!state_.close_reason.ok()) return;
     state_.has_written = false;
+    has_detached_ = true;
     disk_.attachments.detach(get_info().session_id);
   }
 
@@ -365,6 +368,7 @@ class DiskAttachment final : public ReadingAttachment {
   WriteClassifier classifier_;
   log::WriteClass last_write_class_ = log::WriteClass::synchronous;
   uint64_t streamed_bytes_ = 0;
+  bool has_detached_ = false;
   bool has_floor_ = false;          // The client has sent a floor, and the last one was applied.
   SequenceNumber last_sequence_{};  // Of this connection's last entry.
   ClientConfirmation confirmation_;

@@ -17,6 +17,14 @@ Task<Result<DiskLocation>> DiskLocator::try_locate_disk(LocateRequest& request,
     const bool is_confirmed = co_await stream->confirm_ownership();
     const std::shared_ptr<OwnedDisk> disk = stream->find_disk(request.disk_id);
     if (is_confirmed && disk != nullptr) co_return LocalDisk{stream, disk};
+  } else if (request.is_resumption) {
+    // A restarted gateway knows the node of each disk, but not the thread. A thread corrects its
+    // outdated report before it redirects a client, so two threads cannot name each other.
+    ThreadAssignment& threads = context_.thread_assignment;
+    if (const std::optional<uint32_t> thread_index = threads.find_owning_thread(request.disk_id)) {
+      if (*thread_index != context_.thread_index) co_return exports::LocalOwner{*thread_index};
+      threads.report_missing_disk(*thread_index, request.disk_id);
+    }
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       VersionedDisk record,
@@ -107,7 +115,7 @@ Task<std::optional<DiskLocation>> DiskLocator::find_other_acquirer(const LocateR
   const ThreadAssignment& threads = context_.thread_assignment;
   const uint32_t thread_index = request.is_resumption
                                     ? threads.choose_thread_for_takeover(request.disk_id)
-                                    : threads.choose_thread(request.disk_id);
+                                    : threads.choose_thread(request.disk_id, request.gateway_id);
   if (thread_index == context_.thread_index) co_return std::nullopt;
   co_return exports::LocalOwner{thread_index};
 }

@@ -18,6 +18,7 @@ struct LocateRequest {
   bool is_resumption = false;
   // The client follows redirects, so a slow node need not become the owner.
   bool is_resumable = false;
+  uint64_t gateway_id = 0;
 };
 
 using DiskLocation = std::variant<LocalDisk, exports::RemoteOwner, exports::LocalOwner>;

@@ -31,9 +31,10 @@ bool can_drop_fenced_streams(const StreamState& stream, const OwnedDisk& disk) {
 constexpr size_t max_releases_per_period = 32;
 
 bool is_idle(const StreamState& stream, const OwnedDisk& disk) {
+  const MonotonicTime now = stream.context.runtime.get_monotonic_time();
   return disk.attachments.empty() && disk.unfolded.empty() &&
-         disk.attachments.get_idle_duration(stream.context.runtime.get_monotonic_time()) >=
-             stream.context.options.idle_release_delay;
+         disk.attachments.get_idle_duration(now) >= stream.context.options.idle_release_delay &&
+         !disk.attachments.expects_resumption(now);
 }
 
 // An unowned disk has no log, so its head must include its detachments.

@@ -24,6 +24,7 @@ class ThreadAssignment {
       : is_busy_(thread_count),
         is_loaded_(thread_count),
         disk_counts_(thread_count),
+        latest_disk_counts_(thread_count),
         disk_ids_(thread_count) {}
 
   size_t get_thread_count() const { return is_busy_.size(); }
@@ -32,11 +33,13 @@ class ThreadAssignment {
   void report_load(uint32_t thread_index, double utilization, size_t disk_count) {
     is_loaded_[thread_index] = utilization > high_utilization;
     disk_counts_[thread_index] = disk_count;
+    latest_disk_counts_[thread_index] = disk_count;
     is_busy_[thread_index] = is_loaded_[thread_index] || disk_count >= high_disk_count;
   }
 
   // Called after each acquisition, since thousands of disks can attach between two reports.
   void report_disk_count(uint32_t thread_index, size_t disk_count) {
+    latest_disk_counts_[thread_index] = disk_count;
     if (disk_count >= high_disk_count) is_busy_[thread_index] = true;
   }
 
@@ -44,6 +47,12 @@ class ThreadAssignment {
   void report_disks(uint32_t thread_index, std::vector<DiskId> disk_ids) {
     const std::scoped_lock lock(mutex_);
     disk_ids_[thread_index] = std::move(disk_ids);
+  }
+
+  // Corrects the last report of a thread that no longer has the disk.
+  void report_missing_disk(uint32_t thread_index, DiskId disk_id) {
+    const std::scoped_lock lock(mutex_);
+    std::erase(disk_ids_[thread_index], disk_id);
   }
 
   // A hint that needs no etcd: the thread that last reported the disk.
@@ -55,10 +64,19 @@ class ThreadAssignment {
     return std::nullopt;
   }
 
-  uint32_t choose_thread(DiskId disk_id) const {
+  // gateway_id is zero for any other client. A gateway needs a connection to each thread that has
+  // one of its disks, so they share a thread unless that would unbalance the threads.
+  uint32_t choose_thread(DiskId disk_id, uint64_t gateway_id = 0) const {
     for (uint32_t thread_index = 0; thread_index < is_busy_.size(); ++thread_index) {
       if (!is_busy_[thread_index]) return thread_index;
     }
+    const uint32_t gateway_thread_index = gateway_id % is_busy_.size();
+    const auto is_much_smaller = [&](size_t disk_count) {
+      return disk_count + disk_count / 2 < latest_disk_counts_[gateway_thread_index];
+    };
+    if (gateway_id != 0 && !is_loaded_[gateway_thread_index] &&
+        std::ranges::none_of(latest_disk_counts_, is_much_smaller))
+      return gateway_thread_index;
     return get_value(disk_id) % is_busy_.size();
   }
 
@@ -78,6 +96,7 @@ class ThreadAssignment {
   // As of the last report_load.
   std::vector<std::atomic<bool>> is_loaded_;
   std::vector<std::atomic<size_t>> disk_counts_;
+  std::vector<std::atomic<size_t>> latest_disk_counts_;  // As of the last report of either kind.
   mutable std::mutex mutex_;
   std::vector<std::vector<DiskId>> disk_ids_;
 };

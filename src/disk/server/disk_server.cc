@@ -134,6 +134,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
   locate_request.is_resumption = request.resumed_disk_id != DiskId{};
   locate_request.is_resumable = request.is_resumable;
+  locate_request.gateway_id = request.gateway_id;
   locate_request.takes_idle_disk = !locate_request.is_resumption;
   if (!locate_request.is_resumption &&
       exports::AttachmentName::has_attachment(request.export_name)) {

@@ -36,6 +36,7 @@ history::AttachmentState AttachmentTable::prepare_revocation() {
 }
 
 void AttachmentTable::add(SessionId id, OpenSession& session) {
+  resumption_deadline_ = MonotonicTime::min();
   // A resumed session may have written under an earlier owner.
   session.has_written = state_.last_request_numbers.contains(id);
   if (OpenSession* previous = std::exchange(open_[id], &session)) {

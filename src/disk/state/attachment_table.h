@@ -117,6 +117,9 @@ class AttachmentTable {
   // The idle duration counts from here, or from the last remove.
   void reset_idle_duration(MonotonicTime now) { last_use_time_ = now; }
   Duration get_idle_duration(MonotonicTime now) const { return now - last_use_time_; }
+  // A gateway has lost a session, and will probably resume it before deadline.
+  void expect_resumption(MonotonicTime deadline) { resumption_deadline_ = deadline; }
+  bool expects_resumption(MonotonicTime now) const { return now < resumption_deadline_; }
 
  private:
   void close(OpenSession& session, const Status& reason);
@@ -137,6 +140,7 @@ class AttachmentTable {
   std::function<void(SessionId)> handle_detachment_;
   SequenceNumber last_writer_sequence_{};
   MonotonicTime last_use_time_;
+  MonotonicTime resumption_deadline_ = MonotonicTime::min();
 };
 
 }  // namespace varve::disk

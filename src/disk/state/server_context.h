@@ -33,6 +33,9 @@ struct DiskServerOptions {
   Duration confirmation_timeout = 2s;
   // A disk without attachments is released after this long.
   Duration idle_release_delay = 10s;
+  // But not within this time after a gateway has lost a session. If many gateways restart slowly,
+  // acquiring their disks again would load etcd and prolong the restart.
+  Duration resumption_timeout = 2min;
   // How long an attach or an administrative operation waits for an owner or for a fold.
   Duration operation_timeout = 30s;
   size_t max_stream_disk_count = StreamTable::max_disk_count;

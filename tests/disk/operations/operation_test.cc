@@ -117,7 +117,7 @@ TEST_F(OperationTest, WriterAbortsAnUnforcedOperationWhichFencesNobody) {
 
 TEST_F(OperationTest, UnownedDiskKeepsItsWriterWhoseGatewayIsAway) {
   detach(get_client(0));
-  run_for(1min);
+  run_for(DiskServerOptions().resumption_timeout + 1min);
   ASSERT_EQ(run_admin(find_live_disk(get_meta(), "a")).value().value.owner_stream_id(), 0);
   EXPECT_THAT(run_operation(make_request({make_member("a", 1)}, /*is_forced=*/false)).ToString(),
               HasSubstr("--force"));

@@ -23,6 +23,27 @@ TEST(ThreadAssignmentTest, UsesOneThreadForFewDisksAndAllForMany) {
   EXPECT_THAT(assign_idle_disks(3000), ElementsAre(1000, 1000, 1000));
 }
 
+TEST(ThreadAssignmentTest, DisksOfAGatewayShareAThreadUntilThatIsLoadedOrMuchFuller) {
+  constexpr uint64_t gateway_id = 3;
+  ThreadAssignment assignment(2);
+  for (const uint32_t thread_index : {0, 1}) assignment.report_load(thread_index, 0.1, 1000);
+  for (const DiskId disk_id : {DiskId{1}, DiskId{2}})
+    EXPECT_EQ(assignment.choose_thread(disk_id, gateway_id), 1);
+  assignment.report_disk_count(1, 1501);
+  EXPECT_EQ(assignment.choose_thread(DiskId{2}, gateway_id), 0);
+  assignment.report_load(1, 0.9, 1000);
+  EXPECT_EQ(assignment.choose_thread(DiskId{2}, gateway_id), 0);
+}
+
+TEST(ThreadAssignmentTest, ThreadWithdrawsOnlyItsOwnReportOfADisk) {
+  ThreadAssignment assignment(2);
+  assignment.report_disks(0, {DiskId{1}, DiskId{2}});
+  assignment.report_disks(1, {DiskId{1}});
+  assignment.report_missing_disk(0, DiskId{1});
+  EXPECT_EQ(assignment.find_owning_thread(DiskId{1}), 1);
+  EXPECT_EQ(assignment.find_owning_thread(DiskId{2}), 0);
+}
+
 TEST(ThreadAssignmentTest, AvoidsThreadOnlyWhileItIsBusy) {
   ThreadAssignment assignment(2);
   assignment.report_load(0, 0.9, 1);
