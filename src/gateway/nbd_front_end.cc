@@ -9,6 +9,8 @@ namespace {
 using nbd::NbdCommand;
 using nbd::NbdRequestHeader;
 
+constexpr Duration probe_progress_timeout = 1min;
+
 // The header of a reply is short, and counts only once it is output.
 uint64_t get_reply_space_size(const NbdRequestHeader& header) {
   switch (get_command(header)) {
@@ -333,7 +335,24 @@ Task<Status> NbdFrontEnd::probe_client() {
   const bool can_send_byte =
       get_sent_ahead_size() < nbd::max_sent_ahead_size && buffer_.get_unsent_output().empty();
   if (!can_send_byte && link_.is_client_end_open()) co_return Status();
-  co_return co_await nbd::probe_client(*this, link_.get_socket(), info_);
+  nbd::FirstResult result;
+  result.spawn(wait_for_output_stall());
+  result.spawn(nbd::probe_client(*this, link_.get_socket(), info_));
+  co_return co_await result.wait_for_status();
+}
+
+// The byte of a probe follows the earlier replies, so a client that reads those only after its
+// write would wait for good.
+Task<Status> NbdFrontEnd::wait_for_output_stall() {
+  uint64_t sent_size = 0;
+  do {
+    sent_size = buffer_.get_sent_size();
+    co_await sleep_for(probe_progress_timeout);
+  } while (buffer_.get_sent_size() != sent_size);
+  co_return make_error(StatusCode::kUnavailable,
+                       "a write needs proof that its client is connected, but the client has "
+                       "accepted no output for {} s",
+                       probe_progress_timeout / 1s);
 }
 
 Task<Status> NbdFrontEnd::probe_client_for_tracker() {

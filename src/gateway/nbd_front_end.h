@@ -71,6 +71,7 @@ class NbdFrontEnd final : private FrontEnd,
   Task<Status> discard_replies();
 
   Task<Status> probe_client() override;
+  Task<Status> wait_for_output_stall();
   Task<Status> probe_client_for_tracker();
   size_t get_remaining_probe_count() const override;
   void send_byte_ahead() override;

@@ -252,6 +252,59 @@ TEST_F(FullLogTest, TcpClientOutlastsFiveFailedOwnersOfOneWrite) {
   expect_known_failure("closed|reset", [&] { return status.value_or(Status()); });
 }
 
+// The byte of the probe waits behind 8 MiB of replies.
+class UnreadRepliesTest : public testing::Test {
+ protected:
+  static constexpr size_t read_count = 32;
+  static constexpr uint32_t read_size = 64 * block_size;
+
+  void SetUp() override {
+    for (size_t count = 0; count < read_count; ++count)
+      send_request(nbd::NbdCommand::read, read_size);
+    cluster_.run_for(1s);
+    reader_ = cluster_.connect(owner_address);
+    send_request(nbd::NbdCommand::write, 3, "new");
+  }
+
+  void send_request(nbd::NbdCommand command, uint32_t length, std::string_view payload = {}) {
+    ByteWriter writer;
+    writer.write(nbd::NbdRequestHeader{.command = get_value(command), .length = length});
+    writer.write_bytes(to_bytes(payload));
+    EXPECT_OK(cluster_.run(writer_.connection.get_socket().send({writer.to_buffer()})));
+  }
+  Status receive_replies(size_t count) {
+    return cluster_.run(
+        writer_.connection.discard_input(count * (sizeof(nbd::NbdSimpleReply) + read_size)));
+  }
+
+  NbdDiskCluster cluster_{/*is_shared=*/false};
+  nbd::OpenedExport writer_ =
+      std::get<nbd::OpenedExport>(cluster_
+                                      .run(nbd::ClientHandshake::open_export(
+                                          cluster_.get_driver(), NbdDiskCluster::gateway_address,
+                                          nullptr, {.export_name = "a"}))
+                                      .value());
+  std::unique_ptr<nbd::NbdClient> reader_;
+};
+
+TEST_F(UnreadRepliesTest, GatewayClosesAClientThatReadsNothingAndDropsItsWrite) {
+  cluster_.run_for(61s);
+  EXPECT_FALSE(receive_replies(read_count).ok());
+  cluster_.run_for(10s);
+  EXPECT_EQ(cluster_.read(*reader_, 3).value(), std::string(3, '\0'));
+  EXPECT_OK(
+      cluster_.write(*cluster_.connect_stock(NbdDiskCluster::gateway_address).value(), "new"));
+}
+
+TEST_F(UnreadRepliesTest, WriteWaitsForAClientThatReadsSlowly) {
+  for (size_t count = 0; count < read_count; count += 4) {
+    cluster_.run_for(40s);
+    ASSERT_OK(receive_replies(4));
+  }
+  cluster_.run_for(1s);
+  EXPECT_EQ(cluster_.read(*reader_, 3).value(), "new");
+}
+
 // Three takeovers of a stalled trim, and the resumption after a refused write, use all four probes.
 // The refusal passes the trim, and further takeovers must not close the client.
 TEST(ProbeCountTest, RefusalBesideAStalledTrimKeepsTheClient) {

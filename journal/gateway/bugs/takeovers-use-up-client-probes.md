@@ -20,6 +20,8 @@ the only TCP address that a gateway accepts by default. The count of probes is n
 | Skip the probe that has no byte | It confirms a closed client. |
 | Send more of the header ahead | Only two or three more bytes are the same in every reply. |
 | A TCP keepalive as the probe | A closed socket acknowledges it too. Only new data gets a reset. |
+| Urgent data as the probe | Linux turns an unread urgent byte into ordinary data when the next one arrives, which would corrupt the stream. |
+| Fail the write with a message, instead of closing | A guest takes the error for a failure of its disk, whereas QEMU with `reconnect-delay` reconnects and repeats the write. |
 | Skip the probe if no attachment has opened since the last | Opening an attachment would have to write to etcd, and older owners would not. Not built. |
 
 **Tests.** `LocalTcpClientOutlastsAnyNumberOfProbes`, `ProbeWithoutOutputSeesACloseBehindUnsentData`, `GatewayKeepsItsTcpClientUntilTheLogHasSpace`, and `TcpClientOutlastsFiveFailedOwnersOfOneWrite`, which is expected to fail.
