@@ -28,7 +28,6 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [A gateway that is upgraded early waits for version 3](bugs/early-gateway-waits-for-version-3.md) | 2027-01-10 | open |
 | [A gateway closed its TCP client at the fifth takeover of one write](bugs/takeovers-use-up-client-probes.md) | 2027-01-09 | open |
 | [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | limit |
 | [Frequent gateway restarts starve a slow request](bugs/gateway-restarts-starve-request.md) | 2027-01-09 | limit |
@@ -44,6 +43,7 @@ Generated by `scripts/index-journal`.
 | [A fenced direct client escaped if it had never written](bugs/direct-reader-escapes-fence.md) | 2027-01-09 | fixed |
 | [Requests before a disconnect were dropped if the gateway restarted](bugs/disconnect-during-gateway-restart.md) | 2027-01-09 | fixed |
 | [Disconnected clients of a shared disk fenced a running VM](bugs/disconnected-writers-fence-shared-disk.md) | 2027-01-09 | fixed |
+| [A gateway that is upgraded early waits for version 3](bugs/early-gateway-waits-for-version-3.md) | 2027-01-10 | fixed |
 | [A gateway with an expired credential opened disks for new clients](bugs/expired-gateway-opens-disks.md) | 2027-01-09 | fixed |
 | [A fenced QEMU hung after `disk reconnect`](bugs/fenced-client-hangs-after-reconnect.md) | 2027-01-09 | fixed |
 | [A fenced writer overwrote a restore through its reader's attachment](bugs/fenced-writer-takes-reader-attachment.md) | 2027-01-09 | fixed |

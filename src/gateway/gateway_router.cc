@@ -19,6 +19,7 @@ constexpr size_t max_total_timeout_doubling_count = 2;
 // After a restart nothing suggests that the former server has failed, and all gateways may be
 // connecting to it.
 constexpr Duration former_server_response_timeout = 1s;
+constexpr int polls_per_timeout = 10;
 constexpr Duration server_list_retry_delay = 1s;
 constexpr Duration idle_ping_interval = 1s;
 constexpr Duration former_server_poll_interval = 1s;
@@ -126,8 +127,9 @@ std::vector<std::string> GatewayRouter::list_random_candidates() {
 // Gateways start at different successors, so that a failed node's load spreads. The last element is
 // failed_address.
 std::vector<std::string> GatewayRouter::list_successors(const std::string& failed_address) {
-  std::vector<std::string> addresses =
-      health::rank_successors(failed_address, discovered_addresses_);
+  std::vector<std::string> addresses = health::rank_successors(
+      failed_address,
+      discovered_addresses_.empty() ? options_.seed_addresses : discovered_addresses_);
   const auto successors =
       std::span(addresses).first(std::min(addresses.size(), health::successor_count));
   if (!successors.empty()) {
@@ -178,11 +180,36 @@ Task<std::string> GatewayRouter::claim_least_used_server(std::vector<std::string
   co_return addresses.front();
 }
 
+// Awaits task until address has opened no export for get_timeout(). Leaving a server that works
+// through its queue would only repeat that work elsewhere. This counts polls, so the time in which
+// this process is starved does not count.
+template <typename T, typename GetTimeout>
+Task<T> GatewayRouter::run_while_opening(std::string address, GetTimeout get_timeout,
+                                         Task<T> task) {
+  std::optional<T> result;
+  Condition is_done;
+  TaskGroup group;
+  group.spawn(store_result(std::move(task), result, is_done));
+  for (Duration waited_duration{}; !result;) {
+    const Duration timeout = get_timeout();
+    if (waited_duration >= timeout) {
+      co_return make_error(StatusCode::kDeadlineExceeded,
+                           "address={} has opened no export for {} ms", address, timeout / 1ms);
+    }
+    const Duration interval = std::min(timeout / polls_per_timeout, timeout - waited_duration);
+    const uint64_t initial_count = open_counts_[address];
+    co_await is_done.wait_for(interval);
+    waited_duration = open_counts_[address] > initial_count ? 0s : waited_duration + interval;
+  }
+  co_return *std::move(result);
+}
+
 template <typename T>
-Task<T> GatewayRouter::run_attempt(const std::string& address, AttemptTimeouts timeouts,
-                                   Task<T> task) {
-  return run_with_timeout(
-      timeouts.total, get_server(address).run_while_responsive(timeouts.response, std::move(task)));
+Task<T> GatewayRouter::run_attempt(std::string address, AttemptTimeouts timeouts, Task<T> task) {
+  nbd::RemoteServer& server = get_server(address);
+  return run_while_opening(
+      std::move(address), [timeouts] { return timeouts.total; },
+      server.run_while_responsive(timeouts.response, std::move(task)));
 }
 
 // Of two concurrent resumptions, the later would close the connection of the earlier.
@@ -195,8 +222,10 @@ Task<Result<nbd::OpenResult>> GatewayRouter::open_on_server(std::string address,
     co_return make_error(StatusCode::kUnavailable, "a resumption at address={} is pending",
                          address);
   const absl::Cleanup erase_resumption = [&] { pending_resumptions_.erase(resumption); };
-  co_return co_await run_attempt(address, timeouts,
-                                 get_server(address).open_export(std::move(choice)));
+  Result<nbd::OpenResult> result =
+      co_await run_attempt(address, timeouts, get_server(address).open_export(std::move(choice)));
+  if (result.ok() && std::holds_alternative<nbd::OpenedExport>(*result)) ++open_counts_[address];
+  co_return result;
 }
 
 Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::follow_redirects(
@@ -269,14 +298,33 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::resume_after_restart(nbd::ExportC
   }
 }
 
+bool GatewayRouter::has_restarting_disks() const {
+  return std::ranges::any_of(restart_groups_,
+                             [](const auto& entry) { return entry.second.disk_count > 0; });
+}
+
+// A server that has sent nothing has probably failed. One that has is probably busy with the
+// restart of other gateways.
+Task<Result<nbd::OpenedExport>> GatewayRouter::open_at_former_server(nbd::ExportChoice choice,
+                                                                     std::string address) {
+  const nbd::RemoteServer& server = get_server(address);
+  const auto get_timeout = [this, &server, start_time = runtime_.get_monotonic_time()] {
+    const bool has_responded =
+        std::max(server.get_last_greeting_time(), server.get_last_input_time()) >= start_time;
+    return has_responded ? options_.attempt_timeout : former_server_response_timeout;
+  };
+  return run_while_opening(address, get_timeout, open_or_wait(std::move(choice), address, 1));
+}
+
 // The disk may be one that no node can serve, so this ends with kDeadlineExceeded.
 Task<Result<nbd::OpenedExport>> GatewayRouter::search_for_group(nbd::ExportChoice choice,
                                                                 RestartGroup& group) {
   const std::string address = group.address;
-  Result<nbd::OpenedExport> opened = co_await run_with_timeout(
-      get_timeouts(0, SIZE_MAX).total,
-      hedge_at_former_server(open_on_any_server(choice, address, OpenReason::gateway_restart),
-                             choice, address));
+  Result<nbd::OpenedExport> opened = co_await open_at_former_server(choice, address);
+  if (!opened.ok() && !is_refusal(opened.status())) {
+    opened = co_await run_with_timeout(get_timeouts(0, SIZE_MAX).total,
+                                       resume_export(std::move(choice), address));
+  }
   if (opened.ok() && group.address == address &&
       !get_server(address).has_recent_reply(former_server_response_timeout)) {
     group.address = opened->address;
@@ -399,15 +447,16 @@ Task<Result<std::optional<nbd::OpenedExport>>> GatewayRouter::check_owner(nbd::E
 
 // query is called as Task<Result<T>>(nbd::ClientHandshake&).
 template <typename T, typename Query>
-Task<Result<T>> GatewayRouter::query_server(std::string address, Query query) {
+Task<Result<T>> GatewayRouter::query_server(std::string address, Query query,
+                                            size_t failed_attempt_count) {
   const auto connect_and_query = [&]() -> Task<Result<T>> {
     VARVE_CO_ASSIGN_OR_RETURN(nbd::ClientHandshake handshake,
                               co_await get_server(address).start_handshake());
     co_return co_await query(handshake);
   };
-  co_return co_await run_attempt(address,
-                                 {2 * options_.owner_watch.stall_timeout, options_.attempt_timeout},
-                                 connect_and_query());
+  AttemptTimeouts timeouts = get_timeouts(failed_attempt_count);
+  timeouts.response = std::min(2 * timeouts.response, timeouts.total);
+  co_return co_await run_attempt(address, timeouts, connect_and_query());
 }
 
 template <typename T, typename Query>
@@ -421,8 +470,8 @@ Task<Result<T>> GatewayRouter::query_any_server(Query query) {
   });
   if (connected != addresses.end() && !is_server_list_suspect_)
     std::rotate(addresses.begin(), connected, connected + 1);
-  for (const std::string& address : addresses) {
-    Result<T> result = co_await query_server<T>(address, query);
+  for (size_t attempt_count = 0; const std::string& address : addresses) {
+    Result<T> result = co_await query_server<T>(address, query, attempt_count++);
     if (result.ok() || is_refusal(result.status())) co_return result;
     if (!absl::IsUnauthenticated(error)) error = result.status();
   }
@@ -476,8 +525,16 @@ bool GatewayRouter::is_scan_due(MonotonicTime now) const {
 
 Task<> GatewayRouter::watch_routes() {
   for (MonotonicTime ping_time = runtime_.get_monotonic_time();;) {
-    co_await needs_watch_.wait_until(std::min(ping_time, next_scan_time_.value_or(ping_time)));
+    const MonotonicTime due_time = std::min(ping_time, next_scan_time_.value_or(ping_time));
+    co_await needs_watch_.wait_until(due_time);
     const MonotonicTime now = runtime_.get_monotonic_time();
+    // Replies have probably waited for this process. Checks of their owners would take more of the
+    // CPU time that it lacks, and could fence a healthy owner.
+    if (now - due_time >= options_.owner_watch.response_timeout) {
+      for (AttachmentRoute& route : routes_)
+        route.last_progress_time = std::min(route.last_progress_time + (now - due_time), now);
+      co_await runtime_.wait_for_end_of_iteration();
+    }
     const bool is_ping_due = now >= ping_time;
     if (is_ping_due) {
       ping_time = get_aligned_time(now, idle_ping_interval);
@@ -538,11 +595,15 @@ void GatewayRouter::ping_servers_and_update_metrics() {
   metrics_.longest_stall.Set(std::chrono::duration<double>(longest_stall).count());
   for (const std::string& address : addresses) {
     get_server(address).request_ping();
-    get_server(list_successors(address).front()).request_ping();
+    if (!has_restarting_disks()) get_server(list_successors(address).front()).request_ping();
   }
 }
 
 Task<> GatewayRouter::refresh_server_list() {
+  co_await runtime_.wait_for_end_of_iteration();
+  for (bool is_waiting = expects_resumptions_; is_waiting;
+       is_waiting = has_restarting_disks() && !is_server_list_suspect_)
+    co_await sleep_for(server_list_retry_delay);
   while (true) {
     auto addresses = co_await query_any_server<std::vector<std::string>>(
         [](nbd::ClientHandshake& handshake) { return handshake.list_servers(); });

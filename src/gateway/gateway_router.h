@@ -35,6 +35,9 @@ class GatewayRouter {
   Task<Result<nbd::OpenedExport>> open_export(nbd::ExportChoice choice, bool has_running_client);
   Task<Result<nbd::OpenedExport>> resume_export(nbd::ExportChoice choice,
                                                 std::string failed_address);
+  // Call it before the event loop next runs. The list of servers then waits for those resumptions,
+  // and uses one of their connections.
+  void expect_resumptions() { expects_resumptions_ = true; }
   // former_address may be empty.
   Task<Result<nbd::OpenedExport>> resume_after_restart(nbd::ExportChoice choice,
                                                        std::string former_address);
@@ -72,7 +75,8 @@ class GatewayRouter {
   enum class OpenReason { new_client, gateway_restart, lost_connection };
   // A server's address, a disk id and an attachment id.
   using Resumption = std::tuple<std::string, uint64_t, uint64_t>;
-  // An attempt ends after its total time, or once its server has been unresponsive for the other.
+  // An attempt ends once its server has opened no disk of this gateway for the total time, or has
+  // been unresponsive for the other.
   struct AttemptTimeouts {
     Duration response{};
     Duration total{};
@@ -105,16 +109,21 @@ class GatewayRouter {
   Task<std::string> choose_home();
   Task<std::string> claim_least_used_server(std::vector<std::string> addresses);
 
+  template <typename T, typename GetTimeout>
+  Task<T> run_while_opening(std::string address, GetTimeout get_timeout, Task<T> task);
   template <typename T>
-  Task<T> run_attempt(const std::string& address, AttemptTimeouts timeouts, Task<T> task);
+  Task<T> run_attempt(std::string address, AttemptTimeouts timeouts, Task<T> task);
   template <typename T, typename Query>
-  Task<Result<T>> query_server(std::string address, Query query);
+  Task<Result<T>> query_server(std::string address, Query query, size_t failed_attempt_count = 0);
   template <typename T, typename Query>
   Task<Result<T>> query_any_server(Query query);
   Task<Result<nbd::OpenResult>> open_on_server(std::string address, nbd::ExportChoice choice,
                                                AttemptTimeouts timeouts);
   Task<Result<nbd::OpenedExport>> open_on_any_server(nbd::ExportChoice choice, std::string address,
                                                      OpenReason reason);
+  bool has_restarting_disks() const;
+  Task<Result<nbd::OpenedExport>> open_at_former_server(nbd::ExportChoice choice,
+                                                        std::string address);
   Task<Result<nbd::OpenedExport>> search_for_group(nbd::ExportChoice choice, RestartGroup& group);
   Task<Result<nbd::OpenedExport>> open_or_wait(nbd::ExportChoice choice, std::string address,
                                                size_t attempt_count);
@@ -149,7 +158,9 @@ class GatewayRouter {
   Condition needs_watch_;
   std::map<std::string, OwnerChecks> owner_checks_;     // By the address of the owner.
   std::map<std::string, RestartGroup> restart_groups_;  // By the former address.
+  std::map<std::string, uint64_t> open_counts_;  // Of the exports that each address has opened.
   std::set<Resumption> pending_resumptions_;
+  bool expects_resumptions_ = false;
   bool is_server_list_suspect_ = false;
   RetryPacer retries_{runtime_};
   GatewayMetrics metrics_;

@@ -13,7 +13,7 @@ namespace {
 
 // An older one is forgotten, so a writer among them stays one until its disk is next written.
 constexpr int max_suspended_session_count = 64;
-// After this, a new session finds out whether the disk has another owner.
+// After this, a new connection finds out whether the disk has another owner.
 constexpr Duration former_floor_timeout = 2s;
 
 ClientOrigin get_origin(const OriginRecord& record) {
@@ -53,6 +53,16 @@ nbd::ExportChoice make_join_choice(const RecordedAttachment& attachment) {
   return choice;
 }
 
+nbd::ExportChoice make_resumption_choice(const RecordedAttachment& attachment,
+                                         const RecordedSession& session) {
+  return GatewayAttachment::make_resumption_choice(
+      {.disk_id = DiskId{attachment.disk_id()},
+       .attachment_id = AttachmentId{session.attachment_id()},
+       .session_id = SessionId{session.id()},
+       .canonical_name = attachment.canonical_name(),
+       .resumption_secret = session.secret()});
+}
+
 bool is_refusal(const Status& status) {
   return absl::IsPermissionDenied(status) || absl::IsNotFound(status);
 }
@@ -85,6 +95,7 @@ void OriginTable::use_store(std::shared_ptr<OriginStore> store, std::vector<Orig
     const uint64_t record_id = record.id();
     records_[record_id].value = std::move(record);
   }
+  if (!record_ids_.empty()) router_.expect_resumptions();
 }
 
 // The record of an invisible process is never deleted, so it would delay every later client.
@@ -105,22 +116,22 @@ void OriginTable::add_former_disks(ClientFloors& floors) {
 }
 
 // A kept session is a member of its client's floor, so the refresh reads the disk through that.
+// Otherwise this resumes a recorded session, since a join needs cluster version 3. It closes the
+// connection without a detachment, which leaves that session as it was.
 Task<exports::Floor> OriginTable::read_former_floor(RecordedAttachment attachment) {
-  for (const RecordedSession& session : attachment.sessions()) {
-    if (trackers_.contains({DiskId{attachment.disk_id()}, SessionId{session.id()}}))
-      co_return exports::Floor();
-  }
-  while (true) {
-    Result<nbd::OpenedExport> opened =
-        co_await router_.open_export(make_join_choice(attachment), true);
-    if (!opened.ok()) co_return exports::Floor();
-    nbd::ExportChoice resumption = GatewayAttachment::make_resumption_choice(opened->info);
-    auto connection = std::make_unique<OwnerConnection>(*std::move(opened));
+  const auto is_kept = [&](const RecordedSession& session) {
+    return trackers_.contains({DiskId{attachment.disk_id()}, SessionId{session.id()}});
+  };
+  while (std::ranges::none_of(attachment.sessions(), is_kept)) {
+    Result<nbd::OpenedExport> opened = co_await router_.open_export(
+        make_resumption_choice(attachment, *attachment.sessions().rbegin()), true);
+    if (!opened.ok()) break;
+    OwnerConnection connection(*std::move(opened));
     const Result<OwnerReply> reply = co_await run_with_timeout(
-        former_floor_timeout, connection->call(nbd::NbdCommand::varve_refresh_floor));
-    router_.detach(std::move(connection), std::move(resumption), [] {});
+        former_floor_timeout, connection.call(nbd::NbdCommand::varve_refresh_floor));
     if (!is_transient_error(reply.status())) co_return reply.ok() ? reply->floor : exports::Floor();
   }
+  co_return exports::Floor();
 }
 
 void OriginTable::track_kept_session(GatewayAttachment& session, bool is_named) {
@@ -456,13 +467,7 @@ void OriginTable::detach_session(SessionKey key) {
   const auto location = find_session(key);
   if (!location) return;
   location->session->set_state(RecordedSession::ENDED);
-  router_.detach(nullptr,
-                 GatewayAttachment::make_resumption_choice(
-                     {.disk_id = key.first,
-                      .attachment_id = AttachmentId{location->session->attachment_id()},
-                      .session_id = key.second,
-                      .canonical_name = location->attachment->canonical_name(),
-                      .resumption_secret = location->session->secret()}),
+  router_.detach(nullptr, make_resumption_choice(*location->attachment, *location->session),
                  [this, key] { remove_session(key); });
 }
 

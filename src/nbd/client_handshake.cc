@@ -96,9 +96,11 @@ Task<Result<ClientHandshake>> ClientHandshake::connect(Runtime& runtime, std::st
 
 Task<Result<ClientHandshake>> ClientHandshake::start(std::unique_ptr<Socket> socket,
                                                      const rpc::TlsContext* tls,
-                                                     std::string cluster_id) {
+                                                     std::string cluster_id,
+                                                     std::function<void()> handle_greeting) {
   ClientHandshake handshake{NbdConnection(std::move(socket))};
   VARVE_CO_RETURN_IF_ERROR(co_await handshake.exchange_greeting());
+  if (handle_greeting) handle_greeting();
   if (tls != nullptr) {
     const Status status = co_await handshake.start_tls(*tls);
     if (absl::IsUnavailable(status)) co_return status;

@@ -66,9 +66,10 @@ class ClientHandshake {
   static Task<Result<ClientHandshake>> connect(Runtime& runtime, std::string address,
                                                const rpc::TlsContext* tls,
                                                std::string cluster_id = {});
-  // The same on a socket that has just connected.
+  // The same on a socket that has just connected. handle_greeting may be empty.
   static Task<Result<ClientHandshake>> start(std::unique_ptr<Socket> socket,
-                                             const rpc::TlsContext* tls, std::string cluster_id);
+                                             const rpc::TlsContext* tls, std::string cluster_id,
+                                             std::function<void()> handle_greeting = {});
   // Connects and enters transmission. Only a choice with the extension can be redirected.
   static Task<Result<OpenResult>> open_export(Runtime& runtime, std::string address,
                                               const rpc::TlsContext* tls, ExportChoice choice,

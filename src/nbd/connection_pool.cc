@@ -103,9 +103,12 @@ MonotonicTime ConnectionPool::get_last_input_time() const {
 
 Task<Result<NbdConnection>> ConnectionPool::run_handshake(std::unique_ptr<Socket> socket,
                                                           uint32_t thread_index) {
-  VARVE_CO_ASSIGN_OR_RETURN(
-      ClientHandshake handshake,
-      co_await ClientHandshake::start(std::move(socket), context_.tls, context_.cluster_id));
+  const auto record_greeting = [this] {
+    last_greeting_time_ = context_.runtime.get_monotonic_time();
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(ClientHandshake handshake,
+                            co_await ClientHandshake::start(std::move(socket), context_.tls,
+                                                            context_.cluster_id, record_greeting));
   co_return co_await handshake.enter_multiplexing(
       {.thread_index = thread_index, .gateway_id = context_.gateway_id});
 }

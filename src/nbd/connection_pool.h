@@ -67,6 +67,8 @@ class ConnectionPool {
   void retire_connections();
   // Of the connections that are not retired.
   MonotonicTime get_last_input_time() const;
+  // The greeting is the first sign that the server's process runs, and needs no TLS handshake.
+  MonotonicTime get_last_greeting_time() const { return last_greeting_time_; }
   // That of the other servers if this one has not responded lately. Otherwise every server that has
   // not been asked would seem the best choice during an overload.
   Duration get_response_time() const;
@@ -97,6 +99,7 @@ class ConnectionPool {
   std::map<uint32_t, std::shared_ptr<Entry>> entries_;  // By thread index.
   uint32_t last_thread_index_ = 0;
   int failure_count_ = 0;  // Of consecutive attempts to connect.
+  MonotonicTime last_greeting_time_ = MonotonicTime::min();
   ResponseTime response_time_;
   TaskGroup tasks_;
 };

@@ -55,15 +55,27 @@ void RemoteServer::record_failure() {
   is_suspected_ = true;
 }
 
+// The time by which this process wakes late says nothing about the server, so it does not count.
 Task<> RemoteServer::run_ping() {
   std::optional<Status> status;
   Condition is_done;
   TaskGroup group;
-  group.spawn(
-      store_result(run_with_timeout(options_.ping_timeout, exchange_ping()), status, is_done));
-  while (!status) {
+  group.spawn(store_result(exchange_ping(), status, is_done));
+  for (MonotonicTime deadline = last_ping_time_ + options_.ping_timeout; !status;) {
     const Duration elapsed_time = runtime_.get_monotonic_time() - last_ping_time_;
-    if (co_await is_done.wait_until(get_next_poll_time(elapsed_time))) continue;
+    const MonotonicTime poll_time = std::min(get_next_poll_time(elapsed_time), deadline);
+    if (co_await is_done.wait_until(poll_time) || status) continue;
+    if (poll_time == deadline) {
+      group.cancel_all();
+      status = absl::DeadlineExceededError("the ping has timed out");
+      break;
+    }
+    const MonotonicTime now = runtime_.get_monotonic_time();
+    const Duration delay = now - poll_time;
+    const MonotonicTime silence_time = is_suspected_ ? now - get_unresponsive_duration()
+                                                     : std::max(last_ping_time_, last_reply_time_);
+    first_ping_time_ = std::min(silence_time + delay, now);
+    deadline += delay;
     // On a slow link the ping waits behind data.
     const MonotonicTime input_time = get_last_input_time();
     input_time > std::max(last_ping_time_, last_reply_time_) ? record_reply(input_time)

@@ -37,20 +37,19 @@ class RemoteServer : public ConnectionPool {
   MonotonicTime get_next_poll_time(Duration elapsed_time) const;
 
   // Awaits task, a Task of a Result that talks to the server. Returns kUnavailable instead once the
-  // server has been unresponsive for timeout, and for longer than its last response explains.
+  // server has been unresponsive for timeout, and for longer than its last response explains. The
+  // time by which this process wakes late does not count, since it could not have made progress.
   template <typename T>
   Task<T> run_while_responsive(Duration timeout, Task<T> task) {
-    const MonotonicTime start_time = runtime_.get_monotonic_time();
     std::optional<T> result;
     Condition is_done;
     TaskGroup group;
     group.spawn(store_result(std::move(task), result, is_done));
-    while (!result) {
-      if (co_await is_done.wait_until(
-              get_next_poll_time(runtime_.get_monotonic_time() - start_time)))
-        continue;
+    for (Duration elapsed_time{}; !result;) {
+      const MonotonicTime poll_time = get_next_poll_time(elapsed_time);
+      elapsed_time += poll_time - runtime_.get_monotonic_time();
+      if (co_await is_done.wait_until(poll_time)) continue;
       request_ping();
-      const Duration elapsed_time = runtime_.get_monotonic_time() - start_time;
       const Duration limit = std::max(timeout, response_time_factor * get_response_time());
       if (!result && elapsed_time >= limit && get_unresponsive_duration() >= limit / 2) {
         co_return make_error(StatusCode::kUnavailable, "address={} does not respond",

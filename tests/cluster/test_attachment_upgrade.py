@@ -3,7 +3,6 @@
 
 import contextlib
 import os
-import select
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,7 @@ import pytest
 
 import local_cluster
 from local_cluster import MEBIBYTE, LocalCluster, wait_until
-from nbd_client import OPTION_GO, WRITE, NbdClient, NbdError
+from nbd_client import OPTION_GO, NbdClient, NbdError
 from qemu_process import Qemu
 from reconnection import (assert_is_blocked, kill_gateway, list_origin_files, reconnect_disk,
                           restart_gateway, wait_until_kept)
@@ -20,10 +19,6 @@ from reconnection import (assert_is_blocked, kill_gateway, list_origin_files, re
 PREVIOUS_BINARY = os.environ.get("VARVE_PREVIOUS_BINARY")
 
 pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY, reason="VARVE_PREVIOUS_BINARY is not set")
-
-
-class DelayedWriteError(Exception):
-    pass
 
 
 def test_running_clients_keep_their_fences(monkeypatch):
@@ -132,12 +127,7 @@ def test_early_gateway_delays_a_reconnection_until_version_3(monkeypatch):
         client.write(0, b"new")
 
 
-@pytest.mark.xfail(strict=True, raises=DelayedWriteError,
-                   reason="the refresh reads the closed disk by a join, which needs version 3")
 def test_early_gateway_serves_writes_after_another_disk_was_closed(monkeypatch):
-    def has_reply():
-        return bool(select.select([client.socket], [], [], 0)[0])
-
     with (start_previous_cluster(monkeypatch) as (cluster, address),
           NbdClient(address, "first") as closed_client, NbdClient(address, "second") as client):
         for writer in (closed_client, client):
@@ -146,12 +136,7 @@ def test_early_gateway_serves_writes_after_another_disk_was_closed(monkeypatch):
         kill_gateway(cluster, address)
         closed_client.socket.close()
         cluster.start_gateway(address=address)
-        client.send_request(WRITE, 0, 3, b"new")
-        wait_until(lambda: has_reply() or has_delayed_join(cluster),
-                   "the write had a reply, or a join was delayed")
-        was_delayed = not has_reply()
+        client.write(0, b"new")
+        assert not has_delayed_join(cluster)
         upgrade_nodes(cluster)
-        client.receive_reply()
         assert client.read(0, 3) == b"new"
-    if was_delayed:
-        raise DelayedWriteError("the write had no reply at cluster_version=2")

@@ -1,12 +1,14 @@
 """A revoked credential stays revoked on every node, and a revoked node loses its access to etcd."""
 
 import contextlib
+import os
 import re
 import shutil
 import signal
 import socketserver
 import ssl
 import threading
+import time
 import tomllib
 import urllib.request
 from pathlib import Path
@@ -217,6 +219,19 @@ def test_command_refuses_a_node_that_another_node_has_revoked(cluster):
         assert cluster.run("disk", "list", check=False).returncode == 1
         wait_until(lambda: outcomes, "the command had connected")
         assert set(outcomes) == {"SSLV3_ALERT_CERTIFICATE_REVOKED"}
+
+
+def test_gateway_asks_for_revoked_nodes_if_its_last_check_is_old_or_in_the_future(cluster):
+    start_processes(cluster)
+    gateway_bundle = cluster.issue_client("hypervisor")
+    for age_seconds in (3600, -3600):
+        path = cluster.scratch_directory / f"state{age_seconds}" / "revoked-nodes-checked"
+        path.parent.mkdir()
+        path.touch()
+        start_time = time.time()
+        os.utime(path, (start_time - age_seconds, start_time - age_seconds))
+        cluster.start_gateway("--cluster", gateway_bundle, "--state-dir", path.parent)
+        wait_until(lambda: abs(path.stat().st_mtime - start_time) < 1800, "the gateway had checked")
 
 
 def test_replacing_the_etcd_authority_ends_the_access_of_a_revoked_node(cluster):

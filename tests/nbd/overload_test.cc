@@ -62,6 +62,23 @@ TEST_F(OverloadTest, DisksShareOneRateOfRetriesAndResumeTogether) {
   EXPECT_TRUE(wait_for_all_writes(1s));
 }
 
+// The gateway runs for 10 ms of each second, and each reply takes longer than that.
+TEST_F(OverloadTest, StarvedGatewayDoesNotSuspectTheOwner) {
+  for (size_t index = 0; index < NbdCluster::node_count; ++index)
+    cluster_.get_network().set_send_delay(cluster_.get_host(index), {20ms, 20ms});
+  cluster_.get_exports().attach_call_count = 0;
+  for (const auto& client : clients_) {
+    gateway_host_.pause();
+    client->submit({NbdCommand::write, 0, 0, 1, make_filled_buffer(1, 1)},
+                   [this](const Result<NbdReply>& reply) { success_count_ += reply.ok(); });
+    cluster_.run_for(1s);
+    gateway_host_.resume();
+    cluster_.run_for(10ms);
+  }
+  EXPECT_TRUE(wait_for_all_writes(1s));
+  EXPECT_EQ(cluster_.get_exports().attach_call_count, 0);
+}
+
 TEST_F(OverloadTest, IdleGatewaySendsOnlyTwoPingsPerSecond) {
   cluster_.run_for(30s);
   const uint64_t initial_count = cluster_.get_network().get_send_count();
@@ -102,6 +119,21 @@ TEST_F(RestartedGatewayTest, FewDisksSearchWhileTheFormerServerIsSlow) {
   cluster_.get_network().set_send_delay(cluster_.get_host(0), {700ms, 700ms});
   EXPECT_GE(resume_all_disks(10s), disk_count - 2);
   EXPECT_LT(cluster_.get_exports().attach_call_count, disk_count * 3 / 2);
+}
+
+// The greeting arrives after 0.8 s, and the first reply to an option after 1.6 s.
+TEST_F(RestartedGatewayTest, NoDiskSearchesOnceTheFormerServerHasGreeted) {
+  cluster_.get_network().set_send_delay(cluster_.get_host(0), {400ms, 400ms});
+  EXPECT_EQ(resume_all_disks(10s), disk_count);
+  EXPECT_EQ(cluster_.get_exports().attach_call_count, disk_count);
+}
+
+// The disks that may search are the last in a queue of 30 s.
+TEST_F(RestartedGatewayTest, NoDiskLeavesAServerThatOpensOtherDisks) {
+  MemoryExports& exports = cluster_.get_exports();
+  exports.before_attach = [&] { exports.attach_delay = 31s - 600ms * exports.attach_call_count; };
+  EXPECT_EQ(resume_all_disks(32s), disk_count);
+  EXPECT_EQ(exports.attach_call_count, disk_count);
 }
 
 TEST_F(RestartedGatewayTest, FewDisksSearchWhileNoServerOpensADisk) {

@@ -1,6 +1,6 @@
 # A gateway that is upgraded early waits for version 3
 
-Date: 2027-01-10. Commit: 706aca0a. Status: open.
+Date: 2027-01-10. Commit: 706aca0a. Status: fixed.
 
 **Found by** two runs of `bench/fault_run --upgrade-from` that ended with "no progress for 120 s". One gateway's log had "a client cannot join its attachment until every node has been upgraded"
 and "option=1448476681 is not supported", which is the reply of a node of de1f7e8 to the join option. Those messages are this bug. They are a consequence of the runs' stall, and not its cause.
@@ -11,10 +11,12 @@ until version 3. Nothing is lost. The documented order excludes this, unless a g
 **Cause.** After a restart, a process's first write waits for a [refresh](../../disk/decisions/floors-and-cuts.md). `OriginTable::read_former_floor` reads a disk without a kept connection by a join,
 and the router repeats that until version 3. The wait is needless, since no write before version 3 is ordered. A returning client's own join waits too, but that is by design.
 
-**Not fixed.** The refresh could skip a disk whose owner refuses joins. That needs an error that the router can distinguish from an outage, and an argument for a former owner that had already seen version 3.
-Resuming the recorded session works at both versions, but races with that session's detachment. Neither was built.
+**Fix.** The refresh resumes a recorded session, which works at both versions, and closes that connection without a detachment. It can race with that session's detachment: the later resumption closes the earlier connection,
+whose user then repeats its request. A resumption that follows the detachment writes nothing, so it does not undo it.
 
-**Tests.** `test_early_gateway_serves_writes_after_another_disk_was_closed` is expected to fail. `test_early_gateway_delays_a_reconnection_until_version_3` passes. Both need `VARVE_PREVIOUS_BINARY`.
+**Rejected.** The refresh could skip a disk whose owner refuses joins. That needs an error that the router can distinguish from an outage, and an argument for a former owner that had already seen version 3.
+
+**Tests.** `RefreshOfAFormerDiskDoesNotNeedClusterVersion3`, `test_early_gateway_serves_writes_after_another_disk_was_closed` and `test_early_gateway_delays_a_reconnection_until_version_3`. The last two need `VARVE_PREVIOUS_BINARY`.
 
 ## The runs
 
