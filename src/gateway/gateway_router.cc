@@ -403,6 +403,9 @@ Task<Result<nbd::OpenedExport>> GatewayRouter::open_on_any_server(nbd::ExportCho
       AttemptTimeouts timeouts = get_timeouts(attempt_count, timed_out_count);
       if (reason == OpenReason::gateway_restart && candidate == address)
         timeouts.response = std::max(timeouts.response, former_server_response_timeout);
+      // A failed node may respond to pings and open nothing. poll_former_server waits longer.
+      if (has_failed && candidate == address && candidates.size() > 1)
+        timeouts.total = former_server_response_timeout;
       auto result = co_await follow_redirects(candidate, choice, timeouts, {});
       if (result.ok()) {
         retries_.record_success();

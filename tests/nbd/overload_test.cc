@@ -79,6 +79,25 @@ TEST_F(OverloadTest, StarvedGatewayDoesNotSuspectTheOwner) {
   EXPECT_EQ(cluster_.get_exports().attach_call_count, 0);
 }
 
+// The other nodes refuse the first round of the search, whose last attempt is at the former owner.
+TEST(SearchTest, FormerServerThatOpensNothingDelaysTheNextRoundBriefly) {
+  NbdCluster cluster;
+  simulator::Host& gateway_host = cluster.start_gateway();
+  const auto client = cluster.connect(NbdCluster::gateway_address);
+  const size_t owner_index = cluster.get_owner_index();
+  MemoryExports& exports = cluster.get_exports();
+  exports.isolated_nodes = {0, 1, 2, 3};
+  exports.attach_call_count = 0;
+  exports.before_attach = [&] {
+    if (exports.attach_call_count < NbdCluster::node_count) return;
+    exports.isolated_attach_delay = 1min;
+    exports.isolated_nodes = {owner_index};
+    cluster.get_disk().owner.reset();
+  };
+  cluster.get_network().reset_connections({&cluster.get_owner_host(), &gateway_host});
+  EXPECT_OK(cluster.run(run_with_timeout(2s, client->write(0, make_filled_buffer(1, 1)))));
+}
+
 TEST_F(OverloadTest, IdleGatewaySendsOnlyTwoPingsPerSecond) {
   cluster_.run_for(30s);
   const uint64_t initial_count = cluster_.get_network().get_send_count();
