@@ -56,7 +56,8 @@ Task<Result<std::optional<std::string>>> find_unrecovered_disk(ServerContext& co
 Task<Status> wait_for_folds_of_failed_owners(ServerContext& context) {
   const MonotonicTime deadline =
       context.get_deadline(orphan_timeout_multiple * context.options.orphan_timeout);
-  while (context.store.is_full() && is_rule_enforced("disk.restore_leaves_fold_reserve")) {
+  while ((context.store.is_full() || context.store.awaits_nodes_with_space()) &&
+         is_rule_enforced("disk.restore_leaves_fold_reserve")) {
     VARVE_CO_ASSIGN_OR_RETURN(const std::optional<std::string> name,
                               co_await find_unrecovered_disk(context));
     if (!name) break;

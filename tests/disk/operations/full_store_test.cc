@@ -4,6 +4,7 @@
 
 #include "disk/disk_cluster.h"
 #include "runtime/combinators.h"
+#include "store/placement/placement_view.h"
 
 namespace varve::disk {
 namespace {
@@ -315,6 +316,19 @@ TEST(FoldReserveTest, ClonesLeaveIt) {
         DiskCluster::make_new_disk(fmt::format("clone-{}", index), DiskVersion{"large", {}});
     return cluster.run_admin(cluster.get_admin().create_disk(clone)).status();
   }));
+}
+
+TEST_F(FullStoreTest, CreationLeavesTheReserveWhileWritesAwaitCollection) {
+  create_disks();
+  ASSERT_OK(write_text(kept, "kept"));
+  ASSERT_OK(run(start_node(0)));
+  fill_devices(1536 * kibibyte);
+  meta::Transaction transaction;
+  transaction.put(store::expected_space_key, meta::Revision{}, "1");
+  ASSERT_OK(run(get_node(0).call(get_node(0).get_context().meta.commit(transaction))));
+  run_for(1s);
+  ASSERT_TRUE(get_store(node_count - 1).awaits_nodes_with_space());
+  EXPECT_THAT(create_disk("new").message(), testing::HasSubstr("the last writes of a disk"));
 }
 
 TEST_F(FullStoreTest, HistoryExpiresBesideAWriteThatCannotBeFolded) {
