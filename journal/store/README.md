@@ -86,6 +86,7 @@ Generated by `scripts/index-journal`.
 | [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | fixed |
 | [Repair filled a half-empty cluster until writes failed](bugs/repair-fills-the-cluster.md) | 2027-01-10 | fixed |
 | [A repair put crossed the floor of the clients' space](bugs/repair-put-crosses-floor.md) | 2027-01-10 | fixed |
+| [A restored shard made the next start replay every pack](bugs/restoration-resets-replay-position.md) | 2027-01-10 | fixed |
 | [Fragments that a lost node brought back were not collected](bugs/returned-fragments-stay.md) | 2027-01-09 | fixed |
 | [A scrub before the removal of three lost nodes left the health `ok`](bugs/scrub-before-removal-hides-loss.md) | 2027-01-09 | fixed |
 | [A scrub blamed intact parity fragments](bugs/scrub-blames-intact-parity.md) | 2027-01-09 | fixed |

@@ -98,6 +98,8 @@ Task<Status> IndexWriter::load_runs(PackId first_unknown_pack) {
 Task<> IndexWriter::end_restoration() {
   lost_shards_.clear();
   while (state_.frozen_memtable && flush_status_.ok()) co_await state_.has_changed.wait();
+  // The last restored pack may have filled a memtable, whose flush has ended the restoration.
+  if (!is_restoring()) co_return;
   active_pack_count_ = max_memtable_pack_count;
   finish_pack(PackId{get_value(restoration_end_) - 1});
 }

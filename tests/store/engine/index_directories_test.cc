@@ -115,6 +115,25 @@ TEST(IndexRestorationTest, PowerLossAtAnyTimeLosesNoEntry) {
   });
 }
 
+// The seed decides whether the last restored pack fills a memtable.
+TEST(IndexRestorationTest, NextStartDoesNotReplayThePacks) {
+  for (uint64_t seed = 1; seed <= 16; ++seed) {
+    LocalStoreHarness scenario(seed);
+    scenario.options.directories = {"/first", "/second", "/third"};
+    scenario.options.index_shard_count = 4;
+    ASSERT_OK(scenario.start());
+    ASSERT_OK(scenario.put(make_number_range(0, 1000)));
+    scenario.options.directories.pop_back();
+    for (int count = 0; count < 2; ++count) {
+      scenario.simulator.run_for(1s);
+      const std::vector<std::string> runs = scenario.disk.list_files("/first/run-");
+      ASSERT_OK(scenario.restart_after_power_loss());
+      EXPECT_THAT(scenario.disk.list_files("/first/run-"), testing::IsSupersetOf(runs))
+          << "seed=" << seed;
+    }
+  }
+}
+
 TEST(IndexRestorationTest, ReturningFirstDirectoryDoesNotUndoAPut) {
   expect_rule_is_necessary("store.tables_need_shared_identity", "absent or wrong", [] {
     LocalStoreHarness scenario;
