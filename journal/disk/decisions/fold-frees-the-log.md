@@ -26,3 +26,5 @@ Its first version left one block unfolded, which still fitted without the wait. 
 
 **Limits.** While the store has no space for a skipped disk's entries, they stop their stream's folds.
 If the stored entries are themselves lost, their disk cannot be opened and collection is suspended, until the disk is purged. Trims and checkpoints of running owners do not wait for a failed owner's writes.
+
+The guard of restores first tested only `is_full()`, which is false for the minute in which writes await collection. That minute starts anew on each loop, so on a full cluster creations and restores passed. It now holds during that wait too (`CreationLeavesTheReserveWhileWritesAwaitCollection`).
