@@ -4,6 +4,7 @@ settings, gateways, and many skewed disks of 100 GiB. Each run has a new cluster
 import argparse
 import os
 import tempfile
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass, replace
@@ -13,6 +14,7 @@ from pathlib import Path
 from typing import Any
 
 from comparison.report import Metrics, Results
+from comparison.system import read_cpu_seconds
 from latency.aged import DISK_SIZE, compute_disk_count, measure_aging, measure_repair
 from latency.aged_scan import measure_aged_scan
 from latency.bench_metrics import summarize_report
@@ -71,18 +73,31 @@ SCENARIOS = {
     "cold-metadata-32": Scenario(f"{COLD_READS} --fill-size 1G --queue-depth 32",
                                  cache_size="2MiB"),
     "sequential-reads": Scenario(f"--workload sequential {COLD_READS} --fill-size 256M"),
+    "one-gateway-reads": Scenario(f"--workload sequential {COLD_READS} --fill-size 256M", 1),
     "aged-scan": Scenario("", cache_size="64MiB"),
     "sequential-writes": Scenario("--workload sequential --disk-size 100G --read-percent 0 "
                                   "--data compressible --rate 400", cache_size=None),
     "aged": Scenario(AGED, is_aged=True),
     "repair": Scenario(f"{AGED} --drain-timeout 0s"),
+    "idle": Scenario("", cache_size=None),
 }
+
+
+def measure_idle_cost(cluster: Cluster, warmup_seconds: int, seconds: int) -> Metrics:
+    status = cluster.get_status()
+    server_pids = [member["pid"] for member in status["nodes"] + status["etcd_members"]]
+    time.sleep(warmup_seconds)
+    initial_seconds = read_cpu_seconds(server_pids)
+    time.sleep(seconds)
+    return {"server_cores": (read_cpu_seconds(server_pids) - initial_seconds) / seconds}
 
 
 def measure_scenario(cluster: Cluster, arguments: argparse.Namespace, name: str,
                      scenario: Scenario, scratch_directory: Path) -> Metrics:
     if name == "aged-scan":
         return measure_aged_scan(cluster)
+    if name == "idle":
+        return measure_idle_cost(cluster, arguments.warmup_seconds, arguments.seconds)
     if scenario.is_read_only:  # The prefill would start collection cycles that outlast it.
         cluster.restart_with_setting("gc_interval", "0s")
     socket_paths = [cluster.directory / f"{index}.sock" for index in range(scenario.gateway_count)]
