@@ -16,6 +16,7 @@ Generated by `scripts/index-journal`.
 | [Order the writes of a VM's disks with floors, and select states with cuts](decisions/floors-and-cuts.md) | 2027-01-10 | current |
 | [A fold always frees the log](decisions/fold-frees-the-log.md) | 2027-01-10 | current |
 | [What a byte costs after the log, and hashing it before](decisions/hashing-logged-writes.md) | 2027-01-10 | current |
+| [Large reads without read-ahead into the cache](decisions/large-reads-without-read-ahead.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
 | [Moving the disk that causes the load](decisions/moving-the-dominant-disk.md) | 2027-01-08 | current |
 | [Pacing writes by the free backlog space](decisions/pacing-writes.md) | 2027-01-10 | current |

@@ -85,8 +85,8 @@ class ObjectStore {
   virtual Task<Status> prefetch(BlockReferences blocks) {
     co_return (co_await get_many(std::move(blocks.hashes), CachePolicy::prefetch)).status();
   }
-  // For a fast sequential reader. Returns the verified blocks without caching them, or else
-  // prefetches them and returns none: if others read them too, or if too many are reserved.
+  // For a fast sequential reader. Returns the verified blocks without caching them, or prefetches
+  // them and returns none if others read them too. ResourceExhausted means too many are reserved.
   virtual Task<Result<ScannedBlocks>> scan(BlockReferences blocks) {
     VARVE_CO_ASSIGN_OR_RETURN(auto contents,
                               co_await get_many(std::move(blocks.hashes), CachePolicy::scan));

@@ -14,6 +14,8 @@ constexpr Duration fetch_timeout = 250ms;
 constexpr uint64_t min_fast_reader_bytes = mebibyte;
 constexpr uint64_t min_fast_reader_bytes_per_ms = 16 * kibibyte;
 constexpr Duration hold_timeout = 1s;
+// A reader with requests of this size is fast without read-ahead, up to a latency of 64 ms.
+constexpr uint64_t min_large_read_bytes = mebibyte;
 
 uint64_t get_overlap_size(ByteRange left, ByteRange right) {
   return subtract_saturating(std::min(left.end, right.end), std::max(left.begin, right.begin));
@@ -41,13 +43,15 @@ void ReadAhead::record_read(ByteRange range, const history::BlockMap& block_map)
   const bool is_reader_fast = window_bytes >= min_fast_reader_bytes &&
                               elapsed_ms <= next_range.size() / min_fast_reader_bytes_per_ms;
   end_offset_ = next_range.end;
-  tasks_.spawn(run_segment(next_range, block_map, is_reader_fast));
+  const bool has_large_reads = range.size() >= min_large_read_bytes;
+  if (has_large_reads && !is_reader_fast) return;
+  tasks_.spawn(run_segment(next_range, block_map, is_reader_fast, has_large_reads));
 }
 
 // A failure only leaves the range unfetched; the read that needs it reports the error.
 Task<> ReadAhead::run_segment(ByteRange range, const history::BlockMap& block_map,
-                              bool is_reader_fast) {
-  const auto segment = segments_.emplace(segments_.end(), range);
+                              bool is_reader_fast, bool has_large_reads) {
+  const auto segment = segments_.emplace(segments_.end(), range, has_large_reads);
   Result<store::BlockReferences> blocks =
       co_await block_map.get_references(range.get_first_block(), range.get_block_count());
   if (blocks.ok()) {
@@ -77,7 +81,10 @@ Task<> ReadAhead::run_segment(ByteRange range, const history::BlockMap& block_ma
 Task<Status> ReadAhead::fetch_blocks(Segment& segment, size_t first_index,
                                      store::BlockReferences blocks) {
   if (segment.contents.empty()) co_return co_await store_.prefetch(std::move(blocks));
-  VARVE_CO_ASSIGN_OR_RETURN(store::ScannedBlocks scanned, co_await store_.scan(std::move(blocks)));
+  Result<store::ScannedBlocks> result = co_await store_.scan(blocks);
+  if (absl::IsResourceExhausted(result.status()) && !segment.has_large_reads)
+    co_return co_await store_.prefetch(std::move(blocks));
+  VARVE_CO_ASSIGN_OR_RETURN(store::ScannedBlocks scanned, std::move(result));
   if (scanned.contents.empty()) co_return Status();
   std::ranges::move(scanned.contents, &segment.contents[first_index]);
   segment.reservations.push_back(std::move(scanned.reservation));

@@ -10,7 +10,8 @@
 namespace varve::disk {
 
 // Fetches the blocks that follow an attachment's sequential reads. Those of a fast reader wait here
-// instead of in the cache, unless others read them too.
+// instead of in the cache, unless others read them too. Large reads that cannot be served that way
+// fetch their own blocks, which costs less than a pass through the cache.
 // Invariant: a block is handed out only for its hash, so no write or restore has to invalidate it.
 class ReadAhead {
  public:
@@ -30,6 +31,7 @@ class ReadAhead {
  private:
   struct Segment {
     ByteRange range;
+    bool has_large_reads = false;
     uint64_t unread_bytes = range.size();
     bool is_fetched = false;
     // For a fast reader, these two have an element per block of range.
@@ -39,7 +41,8 @@ class ReadAhead {
     Condition is_read;
   };
 
-  Task<> run_segment(ByteRange range, const history::BlockMap& block_map, bool is_reader_fast);
+  Task<> run_segment(ByteRange range, const history::BlockMap& block_map, bool is_reader_fast,
+                     bool has_large_reads);
   Task<Status> fetch_blocks(Segment& segment, size_t first_index, store::BlockReferences blocks);
 
   store::ObjectStore& store_;

@@ -37,9 +37,8 @@ bool ScanFilter::record_and_detect_reuse(std::span<const Hash> hashes) {
   return first_stored == hashes.end() || record_sample(*first_stored);
 }
 
-std::shared_ptr<void> ScanFilter::try_admit_scan(std::span<const Hash> hashes) {
-  if (record_and_detect_reuse(hashes)) return nullptr;
-  const auto size = static_cast<int64_t>(hashes.size() * block_size);
+std::shared_ptr<void> ScanFilter::try_reserve_blocks(size_t block_count) {
+  const auto size = static_cast<int64_t>(block_count * block_size);
   const bool has_space = available_bytes_->fetch_sub(size) >= size;
   const std::shared_ptr<void> reservation(
       available_bytes_.get(),

@@ -17,9 +17,9 @@ class ScanFilter {
  public:
   ScanFilter(ObjectCache& cache, uint64_t cache_bytes);
 
-  // Records the blocks as read. Returns null if they should be cached, and otherwise a reservation
-  // of their memory. All reservations together are at most a quarter of cache_bytes.
-  std::shared_ptr<void> try_admit_scan(std::span<const Hash> hashes);
+  // Reserves the memory of blocks that bypass the cache. Returns null if all reservations together
+  // would exceed a quarter of cache_bytes.
+  std::shared_ptr<void> try_reserve_blocks(size_t block_count);
   // Records the blocks as read. Returns true if they should be cached.
   bool record_and_detect_reuse(std::span<const Hash> hashes);
 

@@ -89,8 +89,15 @@ Task<Result<ScannedBlocks>> StoreClient::scan(BlockReferences blocks) {
 }
 
 Task<Result<ScannedBlocks>> StoreClient::run_scan(BlockReferences blocks) {
-  ScannedBlocks scanned{.reservation = cache_.get_scan_filter().try_admit_scan(blocks.hashes)};
+  ScanFilter& filter = cache_.get_scan_filter();
+  ScannedBlocks scanned{.reservation = filter.try_reserve_blocks(blocks.hashes.size())};
+  // The blocks are not recorded yet, so the read that needs them counts as their first.
   if (scanned.reservation == nullptr) {
+    co_return make_error(StatusCode::kResourceExhausted, "scans have no memory for block_count={}",
+                         blocks.hashes.size());
+  }
+  if (filter.record_and_detect_reuse(blocks.hashes)) {
+    scanned.reservation.reset();
     VARVE_CO_RETURN_IF_ERROR(co_await run_prefetch(std::move(blocks)));
     co_return scanned;
   }

@@ -61,6 +61,31 @@ TEST(ReadAheadTest, FirstPassFetchesEachBlockOnceAndOnlyTheSecondCachesIt) {
   }
 }
 
+TEST(ReadAheadTest, SlowLargeReadsFetchEachBlockOnceAndBypassTheCache) {
+  ReadAheadScenario cluster;
+  const double initial_count = get_fetched_object_count();
+  for (uint64_t offset = 0; offset < disk_size; offset += mebibyte) {
+    cluster.read_sequentially(offset, offset + mebibyte, mebibyte);
+    cluster.run_for(1s);
+  }
+  EXPECT_LT(get_fetched_object_count() - initial_count, 1.05 * block_count);
+  EXPECT_FALSE(cluster.is_last_block_cached());
+}
+
+TEST(ReadAheadTest, WithoutMemoryForScansOnlySmallReadsUseTheCache) {
+  for (const uint32_t request_size : {128 * kibibyte, mebibyte}) {
+    ReadAheadScenario cluster;
+    std::vector<Hash> hashes(2 * block_count);  // They reserve a quarter of the cache's size.
+    hashes.front() = compute_hash(to_bytes(cluster.text).first(block_size));
+    const Result<store::ScannedBlocks> scanned =
+        cluster.run(cluster.get_node(0).call(cluster.get_store(0).scan({hashes})));
+    ASSERT_OK(scanned);
+    ASSERT_NE(scanned->reservation, nullptr);
+    EXPECT_LT(cluster.read_sequentially(0, disk_size, request_size), 1.05 * block_count);
+    EXPECT_EQ(cluster.is_last_block_cached(), request_size < mebibyte);
+  }
+}
+
 TEST(ReadAheadTest, ReadSeesWritesThatFollowedItsReadAhead) {
   ReadAheadScenario cluster;
   cluster.read_sequentially(0, disk_size / 2, 128 * kibibyte);

@@ -15,27 +15,28 @@ std::vector<Hash> create_hashes(uint64_t segment_index) {
   return hashes;
 }
 
-TEST(ScanFilterTest, AdmitsBlocksThatAreNeitherCachedNorRecentlyScanned) {
+TEST(ScanFilterTest, DetectsBlocksThatAreCachedOrRecentlyScanned) {
   ObjectCache cache(16 * mebibyte);
   ScanFilter& filter = cache.get_scan_filter();
   for (const Hash& hash : create_hashes(0)) cache.insert(hash, Buffer::allocate(block_size));
-  EXPECT_FALSE(filter.try_admit_scan(create_hashes(0)));
-  EXPECT_TRUE(filter.try_admit_scan(create_hashes(1)));
-  EXPECT_FALSE(filter.try_admit_scan(create_hashes(1)));
+  EXPECT_TRUE(filter.record_and_detect_reuse(create_hashes(0)));
+  EXPECT_FALSE(filter.record_and_detect_reuse(create_hashes(1)));
+  EXPECT_TRUE(filter.record_and_detect_reuse(create_hashes(1)));
   for (uint64_t index = 2; index < 100; ++index)
-    EXPECT_TRUE(filter.try_admit_scan(create_hashes(index)));
-  EXPECT_TRUE(filter.try_admit_scan(create_hashes(1)));
+    EXPECT_FALSE(filter.record_and_detect_reuse(create_hashes(index)));
+  EXPECT_FALSE(filter.record_and_detect_reuse(create_hashes(1)));
 }
 
 TEST(ScanFilterTest, ReservesAtMostAQuarterOfTheCacheSize) {
   ObjectCache cache(8 * mebibyte);
   ScanFilter& filter = cache.get_scan_filter();
-  std::shared_ptr<void> first = filter.try_admit_scan(create_hashes(0));
-  const std::shared_ptr<void> second = filter.try_admit_scan(create_hashes(1));
+  constexpr size_t block_count = mebibyte / block_size;
+  std::shared_ptr<void> first = filter.try_reserve_blocks(block_count);
+  const std::shared_ptr<void> second = filter.try_reserve_blocks(block_count);
   EXPECT_TRUE(first && second);
-  EXPECT_FALSE(filter.try_admit_scan(create_hashes(2)));
+  EXPECT_FALSE(filter.try_reserve_blocks(block_count));
   first.reset();
-  EXPECT_TRUE(filter.try_admit_scan(create_hashes(3)));
+  EXPECT_TRUE(filter.try_reserve_blocks(block_count));
 }
 
 }  // namespace
