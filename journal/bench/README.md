@@ -18,6 +18,7 @@ Generated by `scripts/index-journal`.
 | [The figures of `mixed` up to commit 63d0095](measurements/figures-of-63d0095.md) | 2027-01-10 | recorded |
 | [The figures of `mixed` at commit a62b85d](measurements/figures-of-a62b85d.md) | 2027-01-10 | recorded |
 | [The figures of commit ef09c84](measurements/figures-of-ef09c84.md) | 2027-01-09 | recorded |
+| [All figures of the runs on 10 to 249 machines](measurements/fleet-details.md) | 2027-01-09 | recorded |
 | [Packets and takeovers at 249 machines](measurements/fleet-packets.md) | 2027-01-09 | recorded |
 | [249 machines again, with ticks, peer health and stripes](measurements/fleet-with-stripes.md) | 2027-01-09 | recorded |
 | [2,000 gateways and 100,000 disks on one machine](measurements/many-gateways.md) | 2027-01-10 | recorded |
