@@ -148,6 +148,8 @@ Task<Status> ServerHandshake::receive_choice(const NbdThread& thread,
     if (option_ == NbdOption::abort) co_return absl::CancelledError("the client aborted");
     if (option_ == NbdOption::start_tls && status.ok()) {
       VARVE_CO_RETURN_IF_ERROR(co_await wait_for_client(secure_connection()));
+      // Closing now would discard the dearest step, which a starved client would then repeat.
+      remaining_client_time_ = options_.handshake_timeout;
     }
   }
   co_return Status();

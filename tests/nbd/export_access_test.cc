@@ -53,6 +53,15 @@ TEST_P(ExportAccessTest, ConnectionsWithoutACredentialLockOutNoClient) {
   EXPECT_LT(cluster.get_elapsed_time(), NbdServerOptions().handshake_timeout / 2);
 }
 
+// The client's three messages up to the end of the TLS handshake take 9 s.
+TEST_P(ExportAccessTest, TimeoutOfTheHandshakeStartsAgainAfterTls) {
+  cluster_.get_network().set_send_delay(cluster_.get_driver().get_host(), {3s, 3s});
+  ClientHandshake handshake = cluster_.start_handshake(address_, client_.get());
+  for (int count = 0; count < 3; ++count) ASSERT_OK(cluster_.run(handshake.ping_server()));
+  cluster_.run_for(5s);
+  EXPECT_FALSE(cluster_.run(handshake.ping_server()).ok());
+}
+
 TEST_P(ExportAccessTest, RequiresTls) {
   constexpr StatusCode code = StatusCode::kUnauthenticated;
   EXPECT_THAT(cluster_.try_connect(address_, "disk"), HasError(code, "requires TLS"));
