@@ -4,8 +4,11 @@ error or wrong read of a client."""
 
 import argparse
 import json
+import re
 import resource
 import shutil
+import signal
+import sys
 import tempfile
 import time
 from collections.abc import Callable, Iterator
@@ -23,6 +26,7 @@ PHASES = ["idle", "load", "status", "restart", "fail", "restore"]
 PHASE_TIMEOUT_SECONDS = 600
 STEADY_SECONDS = 10
 SAMPLED_PROCESS_COUNT = 25
+DEFAULT_MAX_NBD_CONNECTIONS = 16384
 # After a failure, the load has recovered once no request is older than this.
 RECOVERED_LATENCY_SECONDS = 0.5
 
@@ -181,6 +185,18 @@ class ScaleRun:
             record |= self._read_all_disks()
 
 
+def raise_connection_limit(directory: Path, arguments: argparse.Namespace) -> None:
+    """A successor of both failed nodes can end up with twice its disks."""
+    disks_per_node = arguments.gateways * arguments.disks_per_gateway // arguments.nodes
+    max_count = max(DEFAULT_MAX_NBD_CONNECTIONS, 2 * (disks_per_node + arguments.gateways))
+    for path in directory.glob("nodes/*/cluster.toml"):
+        text, count = re.subn(r"(?m)^max_nbd_connections = .*",
+                              f"max_nbd_connections = {max_count}", path.read_text())
+        if count != 1:
+            raise RuntimeError(f"path={path} has count={count} lines with max_nbd_connections")
+        path.write_text(text)
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="its path must be short enough for a socket")
@@ -203,6 +219,7 @@ def parse_arguments() -> argparse.Namespace:
 
 def main() -> None:
     arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # Ends all processes.
     max_descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_descriptor_count, max_descriptor_count))
     arguments.directory.mkdir(parents=True, exist_ok=True)
@@ -216,6 +233,7 @@ def main() -> None:
             stack.callback(shutil.copytree, directory / "logs", arguments.log_directory,
                            dirs_exist_ok=True)
         stack.callback(cluster.stop_members)
+        raise_connection_limit(directory, arguments)
         cluster.start_members()
         run = ScaleRun(arguments, cluster, stack)
         run.attach_disks()
