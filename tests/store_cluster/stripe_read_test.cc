@@ -142,5 +142,25 @@ TEST_F(StripeReadTest, LargeReadOfAStalledDeviceIsDecoded) {
   scan_blocks(250ms);
 }
 
+// The two paused members of a 2+2 stripe would suffice to decode it, if they still had it.
+TEST(StaleLocatorTest, ReadOfACompactedStripeDoesNotWaitForPausedMembers) {
+  StripeCluster cluster({.store_node_count = 4});
+  const StoreCluster::Objects blocks = cluster.create_objects(600);
+  ASSERT_OK(cluster.put(blocks));
+  const std::vector<NodeId> members = cluster.get_members(blocks.front());
+  const FragmentRange stale_locator = cluster.get_locator(blocks.front());
+  SimulatedNode& server = cluster.add_client_node();
+  auto& cache = server.create_object<ObjectCache>(64 * mebibyte);
+  auto& client = server.create_object<StoreClient>(server.get_context(), cache);
+  cluster.run(server.call(client.wait_for_table()));
+  ASSERT_OK(cluster.run_cycle({blocks.front()}));
+  cache.get_locators().insert(blocks.front().hash, stale_locator);
+  for (const NodeId id : std::span(members).first(2)) cluster.get_store_host(id).pause();
+  const Result<Buffer> contents =
+      cluster.run(server.call(run_with_timeout(1s, client.get(blocks.front().hash))));
+  ASSERT_OK(contents.status());
+  EXPECT_EQ(compute_hash(*contents), blocks.front().hash);
+}
+
 }  // namespace
 }  // namespace varve::store

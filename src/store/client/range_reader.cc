@@ -7,6 +7,19 @@
 
 namespace varve::store {
 
+namespace {
+
+// How long a read waits for late members once another has lacked its fragment. The stripe has
+// probably been compacted, and those members may be paused until the request times out.
+constexpr Duration incomplete_stripe_timeout = 250ms;
+
+Status create_missing_fragment_error(const FragmentId& id) {
+  return make_error(StatusCode::kUnavailable, "too few members have fragment_key={}",
+                    format_hash(encode_fragment_key(id)));
+}
+
+}  // namespace
+
 struct RangeReader::Read {
   size_t count_requests(RequestState state) const { return std::ranges::count(states, state); }
 
@@ -20,7 +33,17 @@ struct RangeReader::Call {
   void finish_read(size_t read_index, Result<Buffer> result) {
     reads[read_index] = {};
     results[read_index] = std::move(result);
-    if (--unfinished_count == 0) is_done.notify_all();
+    if (--unfinished_count == 0) has_changed.notify_all();
+  }
+
+  void abandon_incomplete_stripes() {
+    for (size_t index = 0; index < reads.size(); ++index) {
+      const Read& read = reads[index];
+      if (read.count_requests(RequestState::absent) > 0 &&
+          read.count_requests(RequestState::pending) == 0) {
+        finish_read(index, create_missing_fragment_error(read.range.fragment_id));
+      }
+    }
   }
 
   std::shared_ptr<const PartitionTable> table;
@@ -28,7 +51,8 @@ struct RangeReader::Call {
   absl::InlinedVector<Read, 1> reads;
   Results results;
   size_t unfinished_count = 0;
-  Condition is_done;
+  bool has_absent_fragment = false;
+  Condition has_changed;
 };
 
 Task<Result<Buffer>> RangeReader::read_range(FragmentRange range) {
@@ -59,7 +83,13 @@ Task<RangeReader::Results> RangeReader::read_ranges(std::span<const FragmentRang
     if (mode == Mode::skip_holder) read.states[read.range.fragment_id.index] = RequestState::failed;
     advance_read(call, index);
   }
-  while (call->unfinished_count > 0) co_await call->is_done.wait();
+  while (call->unfinished_count > 0) {
+    if (!call->has_absent_fragment || mode == Mode::skip_holder) {
+      co_await call->has_changed.wait();
+    } else if (!co_await call->has_changed.wait_for(incomplete_stripe_timeout)) {
+      call->abandon_incomplete_stripes();
+    }
+  }
   co_return std::move(call->results);
 }
 
@@ -77,9 +107,7 @@ void RangeReader::advance_read(const std::shared_ptr<Call>& call, size_t read_in
   // If the stripe seems to be gone, another locator is more promising than a late holder.
   if (read.count_requests(RequestState::pending) == 0 &&
       read.count_requests(RequestState::late) + read.sources.size() < code.data_count) {
-    call->finish_read(read_index,
-                      make_error(StatusCode::kUnavailable, "too few members have fragment_key={}",
-                                 format_hash(encode_fragment_key(read.range.fragment_id))));
+    call->finish_read(read_index, create_missing_fragment_error(read.range.fragment_id));
   }
 }
 
@@ -156,6 +184,8 @@ void RangeReader::update_request(const QueuedRange& queued, RequestState state, 
     return queued.call->finish_read(queued.read_index,
                                     absl::UnavailableError("the holder lacks the fragment"));
   }
+  if (state == RequestState::absent && !std::exchange(queued.call->has_absent_fragment, true))
+    queued.call->has_changed.notify_all();
   if (state == RequestState::received) {
     if (queued.fragment_index == read.range.fragment_id.index) {
       return queued.call->finish_read(queued.read_index, std::move(bytes));

@@ -1,0 +1,13 @@
+# A read with a stale locator waited 5 s for paused nodes
+
+Date: 2027-01-10. Commit: 03c1da84. Status: fixed.
+
+**Found** in scheduled runs on five nodes. Three times, a read of 16 KiB took 4.9 to 5.1 s when two nodes had just been paused, and stalled its disk. The logs name no cause, so it was found by reading.
+
+**Cause.** A cached locator or a hint named a 2+2 stripe that collection had dropped. Two members said that they lacked it. The two late ones would have sufficed to decode it, so the read waited for their timeouts before it asked for a newer locator.
+
+**Fix.** Once a member lacks its fragment and all other requests are late, the read waits 250 ms, and then looks the block up. If no other locator works, the search still waits for every node.
+
+**Rejected.** Giving up at once. During a repair one member lacks every fragment, and under load two others are often late, so many reads would search all nodes.
+
+**Test.** `ReadOfACompactedStripeDoesNotWaitForPausedMembers`.
