@@ -66,8 +66,9 @@ TEST_P(UnevenGarbageTest, ScrubWithACycleRestoresOnlyAReferencedObject) {
   const auto run_cycle = [&]() -> Task<> {
     EXPECT_OK(co_await cluster.get_coordinator().run_cycles({}, true));
   };
-  // Both other owners can send it.
-  EXPECT_THAT(cluster.count_restored_copies(run_cycle), testing::AnyOf(1, 2));
+  // Both other owners can send it, unless the cycle's read has restored it.
+  EXPECT_LE(cluster.count_restored_copies(run_cycle), 2);
+  EXPECT_OK(cluster.check_copy_counts({{.hash = hash}}, 3, 3));
 }
 
 TEST_P(UnevenGarbageTest, LiveBlocksSurviveAnyTwoLossesWithoutAScrub) {

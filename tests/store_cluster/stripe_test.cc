@@ -314,7 +314,7 @@ TEST(StripeTest, CompactionOnAFullClusterLeavesNoReplicas) {
 // No group accepts a stripe, but three nodes have space for replicas.
 TEST(StripeTest, CompactionProceedsWhileTwoOfFiveNodesAreFull) {
   StripeCluster cluster;
-  StoreCluster::Objects blocks = put_stripes(cluster, 1, 60);
+  StoreCluster::Objects blocks = put_stripes(cluster, 1, 600);
   const Hash fragment_key = encode_fragment_key(cluster.get_locator(blocks[0]).fragment_id);
   const std::set full_ids{NodeId{2}, NodeId{3}};
   for (const NodeId id : full_ids) {

@@ -25,7 +25,8 @@ uint64_t count_reserved_sixths(ObjectClass object_class, Priority priority) {
 }  // namespace
 
 uint64_t SpaceManager::get_target_reserve_file_size() const {
-  const uint64_t size = std::min(table_.get_file_bytes(), writer_.get_target_pack_size()) * 3 / 2;
+  const uint64_t file_bytes = std::max(table_.get_file_bytes(), expected_file_bytes_);
+  const uint64_t size = std::min(file_bytes, writer_.get_target_pack_size()) * 3 / 2;
   // Steps of a quarter of the smallest pack keep resizing rare.
   return align_up(size, align_up(options_.min_pack_size / 4, io_alignment));
 }
@@ -91,6 +92,13 @@ Status SpaceManager::admit_put(ObjectClass object_class, Priority priority, uint
 
 Task<Status> SpaceManager::prepare_put(ObjectClass object_class, Priority priority,
                                        uint64_t byte_count) {
+  const bool is_first_pack = table_.get_file_bytes() < options_.min_pack_size;
+  // Later the target grows by 3/64 of the written bytes, for which the polls are frequent enough.
+  if (is_first_pack && check_admission(object_class, priority, byte_count).ok()) {
+    expected_file_bytes_ = table_.get_file_bytes() + writer_.get_queued_bytes() + byte_count;
+    if (!is_reserve_file_released_ && reserve_file_size_ < get_target_reserve_file_size())
+      VARVE_CO_RETURN_IF_ERROR(co_await refresh());
+  }
   if (count_reserved_sixths(object_class, priority) > 0 ||
       check_admission(object_class, priority, byte_count).ok()) {
     co_return Status();

@@ -15,8 +15,8 @@ class SpaceManager {
 
   StoreUsage get_usage() const;
   Status admit_put(ObjectClass object_class, Priority priority, uint64_t byte_count);
-  // Frees the part of the reserve file that is for expiry, if such a put would be refused. That
-  // happens at most once between two compactions.
+  // Grows the reserve file ahead of the puts of the first pack. Frees its part for expiry, if such
+  // a put would be refused. That happens at most once between two compactions.
   Task<Status> prepare_put(ObjectClass object_class, Priority priority, uint64_t byte_count);
   // Reads the free space of the devices, and resizes the reserve file unless it is released.
   Task<Status> refresh();
@@ -28,6 +28,7 @@ class SpaceManager {
   void end_reserve_file_release() {
     is_reserve_file_released_ = false;
     expiry_allowance_bytes_.reset();
+    expected_file_bytes_ = 0;
   }
 
  private:
@@ -46,6 +47,9 @@ class SpaceManager {
   const PackWriter& writer_;
   std::optional<uint64_t> reserve_file_size_;  // Unknown until the first resize.
   bool is_reserve_file_released_ = false;
+  // Of the packs, once the last prepared put is written. The initial value has the start allocate
+  // the first step, so that the first put does not wait for it.
+  uint64_t expected_file_bytes_ = 1;
   // What puts for expiry may still take of their part of the reserve file, once it is freed.
   std::optional<uint64_t> expiry_allowance_bytes_;
   Semaphore mutex_{1};
