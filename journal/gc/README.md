@@ -36,5 +36,6 @@ Generated by `scripts/index-journal`.
 | [A clone failed if a collection cycle began just after its slow fold](bugs/second-cycle-fails-clone.md) | 2027-01-09 | fixed |
 | [Saved marks and journals could contain frames of a deleted file](bugs/stale-mark-frames.md) | 2027-01-09 | fixed |
 | [A device that stalled during its sweep stopped all collection](bugs/stalled-device-stops-collection.md) | 2027-01-09 | fixed |
+| [Restarts kept a cycle on its old marks for minutes](bugs/stripes-keep-old-marks.md) | 2027-01-10 | fixed |
 | [Two tests of collection passed only by their seeds](bugs/tests-that-depended-on-their-seeds.md) | 2027-01-10 | fixed |
 | [A missing table of heads that no disk needed suspended collection](bugs/unused-table-stops-collection.md) | 2027-01-09 | fixed |

@@ -41,3 +41,4 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A disk whose missing pages are skipped keeps the blocks of all its layers. | `gc.damaged_disk_keeps_all_layers` | `gc`: `CheckpointKeepsTheBlocksOfAMissingChunk` | [missing-page](bugs/missing-page-stops-collection.md) |
 | A write does not fail for space that collection is about to free. | `store.write_awaits_collection` | `sim`: `WritesWaitForCollection` | [enospc-before-collection](bugs/enospc-before-collection.md) |
 | An erasure deletes by exact marks only if it has seen all marks of the cycle. | `gc.exact_marks_cover_whole_cycle` | `gc`: `ErasureThatBeginsDuringACycleDeletesNoLiveObject` | [erasure](decisions/erasure.md) |
+| Faults do not keep a cycle on its old marks. | `gc.disturbed_cycle_has_a_timeout` | `gc`: `RestartsOfACollectorDoNotDelayTheNextCycle` | [stripes-keep-old-marks](bugs/stripes-keep-old-marks.md) |

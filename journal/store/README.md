@@ -87,6 +87,7 @@ Generated by `scripts/index-journal`.
 | [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | fixed |
 | [Repair filled a half-empty cluster until writes failed](bugs/repair-fills-the-cluster.md) | 2027-01-10 | fixed |
 | [A repair put crossed the floor of the clients' space](bugs/repair-put-crosses-floor.md) | 2027-01-10 | fixed |
+| [A device that filled right after the first puts could not be compacted](bugs/reserve-file-follows-first-puts.md) | 2027-01-10 | fixed |
 | [A restored shard made the next start replay every pack](bugs/restoration-resets-replay-position.md) | 2027-01-10 | fixed |
 | [Fragments that a lost node brought back were not collected](bugs/returned-fragments-stay.md) | 2027-01-09 | fixed |
 | [A scrub before the removal of three lost nodes left the health `ok`](bugs/scrub-before-removal-hides-loss.md) | 2027-01-09 | fixed |
@@ -99,6 +100,7 @@ Generated by `scripts/index-journal`.
 | [The wait for a second failure domain had no bound](bugs/second-domain-stops-io.md) | 2027-01-09 | fixed |
 | [The return to a newer directory went unreported](bugs/second-rollback-unreported.md) | 2027-01-09 | fixed |
 | [The copy of a skipped disk's entries stayed in one failure domain](bugs/skipped-entries-stay-in-one-domain.md) | 2027-01-09 | fixed |
+| [A read with a stale locator waited 5 s for paused nodes](bugs/stale-locator-waits-for-paused-members.md) | 2027-01-10 | fixed |
 | [Stripes depended on a domain that had all nodes but one](bugs/stripes-depend-on-one-failure-domain.md) | 2027-01-09 | fixed |
 | [With failure domains, collection dropped undecodable stripes that had live blocks](bugs/stripes-dropped-with-failure-domains.md) | 2027-01-09 | fixed |
 | [The health is `ok` after all three holders of an object have lost it](bugs/three-store-rollbacks.md) | 2027-01-09 | fixed |

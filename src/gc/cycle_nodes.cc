@@ -35,12 +35,15 @@ bool CycleNodes::is_lost(NodeId id) const {
   return node == nullptr || node->state() == meta::NODE_STATE_LOST;
 }
 
+Duration CycleNodes::estimate_max_duration() const {
+  return 1ms * static_cast<int64_t>(1000 * max_slowdown * summary_.reference_count() /
+                                    std::max<size_t>(addresses_.size(), 1) /
+                                    options_.max_marks_per_second);
+}
+
 bool CycleNodes::has_timed_out(NodeId id, MonotonicTime failure_time) const {
   // Outages add to a cycle's age, but not to the cost of the next one, which waiting delays.
-  const Duration max_age =
-      1ms *
-      static_cast<int64_t>(1000 * max_slowdown * summary_.reference_count() /
-                           std::max<size_t>(addresses_.size(), 1) / options_.max_marks_per_second);
+  const Duration max_age = estimate_max_duration();
   const Duration timeout = std::clamp(std::min(failure_time - start_time_, max_age) / 4,
                                       options_.min_node_timeout, options_.max_node_timeout);
   return is_lost(id) || context_.runtime.get_monotonic_time() >= failure_time + timeout;

@@ -29,6 +29,8 @@ class CycleNodes {
 
   const StoreAddresses& get_addresses() const { return addresses_; }
   bool is_lost(NodeId id) const;
+  // An upper bound for an undisturbed cycle of summary's reference_count.
+  Duration estimate_max_duration() const;
   // True if the cycle no longer waits for a node that has made no progress since failure_time.
   bool has_timed_out(NodeId id, MonotonicTime failure_time) const;
   // The node keeps its garbage until a later cycle.

@@ -196,8 +196,9 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
                                             store::TableVersion{summary.table_version()}))
         .IgnoreError();
   }
-  // The schedule repeats the first of these, and the next cycle the second.
-  co_await read_usage(epoch, epoch);
+  // The schedule repeats the first of these, and the next cycle the second. After an early end, the
+  // collectors use the marks until the next epoch begins.
+  if (!summary.has_ended_early()) co_await read_usage(epoch, epoch);
   (co_await remove_work(context_.meta, epoch)).IgnoreError();
   (co_await remove_unused_acceptance(context_.meta, epoch, record.damage())).IgnoreError();
   co_return Status();
@@ -217,7 +218,10 @@ Task<Status> GcCoordinator::mark_and_sweep(CycleRecordWriter& writer, GcStatus& 
   const GcSummary& summary = cycle.get_summary();
   // A node that had swept may be down now.
   if (summary.swept_node_count() < record.sweep_summary().swept_node_count()) co_return Status();
+  const int64_t end_time_ns =
+      record.has_sweep_summary() ? record.sweep_summary().end_time_ns() : get_time_ns();
   *record.mutable_sweep_summary() = summary;
+  record.mutable_sweep_summary()->set_end_time_ns(end_time_ns);
   record.mutable_summary()->set_reference_count(summary.reference_count());
   co_return co_await writer.save();
 }
@@ -231,7 +235,9 @@ Task<> GcCoordinator::sweep_deferred_nodes(CycleRecordWriter& writer, const bool
     const auto has_swept = [&](const GcUsage& node) {
       return std::ranges::count(swept_ids, node.node_id()) > 0;
     };
-    if (std::ranges::all_of(co_await read_usage(GcEpoch{}, GcEpoch{}), has_swept)) {
+    const UsageList usage = co_await read_usage(GcEpoch{}, GcEpoch{});
+    if (writer.get_record().open_cycle().ends_early()) break;  // The next cycle starts at once.
+    if (std::ranges::all_of(usage, has_swept)) {
       if (!is_cycle_over) co_await has_changed.wait_for(options_.poll_duration);
       continue;
     }

@@ -6,6 +6,7 @@
 #include "gc/owner_lookup.h"
 #include "gc/task_dispatcher.h"
 #include "gc/work_records.h"
+#include "store/protocol/durable_offset.h"
 
 namespace varve::gc {
 
@@ -137,6 +138,29 @@ Task<Status> GcCycle::sweep_nodes() {
   co_return Status();
 }
 
+// Each restart makes a collector or a coordinator repeat its part, by marks that show none of the
+// garbage since. See journal/gc/bugs/stripes-keep-old-marks.md.
+Task<bool> GcCycle::check_stripe_timeout() {
+  const MonotonicTime now = context_.runtime.get_monotonic_time();
+  const Duration timeout =
+      std::max(options_.min_stripe_timeout, 2 * nodes_.estimate_max_duration());
+  if (has_stripe_timeout_expired_ || !options_.schedule.is_automatic ||
+      now < next_timeout_check_time_ ||
+      get_age(context_, cycle_.sweep_summary().end_time_ns()) < timeout ||
+      !is_rule_enforced("gc.disturbed_cycle_has_a_timeout")) {
+    co_return has_stripe_timeout_expired_;
+  }
+  next_timeout_check_time_ = now + options_.poll_duration;
+  const Result<meta::KeyValue> last_start = co_await context_.meta.get(store::last_start_key);
+  const Result<store::PartitionTable> table = co_await read_partition_table(context_.meta);
+  if ((last_start.ok() && std::cmp_greater(get_value(last_start->revision), summary_.epoch())) ||
+      (table.ok() && get_value(table->version) > summary_.table_version())) {
+    has_stripe_timeout_expired_ = true;
+    writer_.get_record().mutable_open_cycle()->set_ends_early(true);
+  }
+  co_return has_stripe_timeout_expired_;
+}
+
 Task<Status> GcCycle::collect_stripes() {
   // The controller is a store node too, so its restart would lose both copies of its own cursor.
   auto& cursors = *writer_.get_record().mutable_open_cycle()->mutable_stripe_cursors();
@@ -145,6 +169,7 @@ Task<Status> GcCycle::collect_stripes() {
   // Ending early is useful only if another cycle follows.
   const bool may_end_early = options_.schedule.is_automatic;
   const auto collect_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
+    if (co_await check_stripe_timeout()) co_return true;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (now >= next_save_time && std::exchange(has_unsaved_cursor, false)) {
       next_save_time =
@@ -177,13 +202,17 @@ Task<Status> GcCycle::collect_stripes() {
     co_return response.is_finished();
   };
   VARVE_CO_RETURN_IF_ERROR(co_await nodes_.run_on_returning_nodes(collect_on_node));
-  if (writer_.get_record().open_cycle().ends_early()) co_return Status();
   std::set<uint32_t> failed_ids;
   for (const GcOpenCycle::StripeCursor& entry : cursors) {
     if (entry.cursor() != UINT64_MAX) failed_ids.insert(entry.node_id());
   }
-  if (failed_ids.empty()) co_return Status();
-  co_return co_await collect_stripes_of_nodes(std::move(failed_ids));
+  if (!failed_ids.empty() && !writer_.get_record().open_cycle().ends_early()) {
+    if (has_unsaved_cursor) VARVE_CO_RETURN_IF_ERROR(co_await writer_.save());
+    VARVE_CO_RETURN_IF_ERROR(co_await collect_stripes_of_nodes(std::move(failed_ids)));
+  }
+  if (has_stripe_timeout_expired_)
+    summary_.add_warnings("faults have delayed the stripes, so the next cycle collects the rest");
+  co_return Status();
 }
 
 // The groups of a node that fails during this step wait for the next cycle.
@@ -191,6 +220,7 @@ Task<Status> GcCycle::collect_stripes_of_nodes(std::set<uint32_t> failed_ids) {
   GcJobRequest request = create_stripe_request();
   request.mutable_replaced_node_ids()->Add(failed_ids.begin(), failed_ids.end());
   const auto collect_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
+    if (co_await check_stripe_timeout()) co_return true;
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await context_.rpc.call_with_message<GcStripeResponse>(

@@ -27,6 +27,8 @@ class GcCycle {
  private:
   // Has the other nodes collect the groups of failed_ids.
   Task<Status> collect_stripes_of_nodes(std::set<uint32_t> failed_ids);
+  // Sets ends_early if faults have delayed the stripes for longer than a new cycle would take.
+  Task<bool> check_stripe_timeout();
   GcJobRequest create_stripe_request();
   void record_stripe_response(NodeId id, const GcStripeResponse& response);
   // Returns the work of the cycle, including all that was saved before the call.
@@ -45,6 +47,8 @@ class GcCycle {
   GcCompletion completion_;
   WalkErrors walk_errors_;
   GcWorkRecord work_;
+  MonotonicTime next_timeout_check_time_;
+  bool has_stripe_timeout_expired_ = false;
 };
 
 }  // namespace varve::gc

@@ -41,6 +41,9 @@ struct GcOptions {
   // bounds.
   Duration min_node_timeout = 2s;
   Duration max_node_timeout = 30min;
+  // After a fault, a cycle collects stripes for twice as long as an undisturbed cycle can take, or
+  // for this long if that is more. The next one then continues with fresh marks.
+  Duration min_stripe_timeout = 15s;
 
   // A fault costs the running tasks, so each is a small part of a worker's marks.
   uint64_t tasks_per_worker = 32;

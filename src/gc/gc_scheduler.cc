@@ -111,8 +111,9 @@ Task<Status> GcScheduler::run_due_cycles() {
 }
 
 Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record) {
-  const GcEpoch ended_epoch{record.last_summary().epoch()};
-  const UsageList usage = co_await coordinator_.read_usage(ended_epoch, ended_epoch);
+  const GcEpoch epoch{record.last_summary().epoch()};
+  const bool keeps_marks = options_.is_automatic && record.last_summary().has_ended_early();
+  const UsageList usage = co_await coordinator_.read_usage(epoch, keeps_marks ? GcEpoch{} : epoch);
   VARVE_CO_ASSIGN_OR_RETURN(const auto ledger, co_await store::read_recorded_ledger(context_.meta));
   if (find_unchecked_losses(ledger, record).any()) co_return "check";
   if (!options_.is_automatic) {

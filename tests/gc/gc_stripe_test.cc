@@ -482,6 +482,47 @@ TEST(GcStripeTest, CycleEndsAlthoughACollectorIsInASilentPartition) {
   EXPECT_LT((cluster.get_time() - start_time) / 1s, 45);
 }
 
+// One collector reaches too few members, and restarts before it has given up on them.
+Status end_cycle_beside_restarting_collector() {
+  StripedGcCluster cluster;
+  std::vector<NodeId> ids = cluster.get_store_ids();
+  std::ranges::partition(ids, [&](NodeId id) {
+    return std::ranges::count(store::list_assigned_groups(cluster.read_table(), id, {}),
+                              cluster.locator.fragment_id.stripe_id.group_index) > 0;
+  });
+  bool may_finish_marking = false;
+  cluster.stream_markers[StreamId{1}] = [&]() -> Task<Status> {
+    while (!may_finish_marking) co_await sleep_for(1ms);
+    co_return Status();
+  };
+  const auto cycle = cluster.start_call(cluster.get_coordinator().run_cycles({}, true));
+  cluster.run_for(5s);
+  cluster.get_network().get_options().connect_timeout = 10ms;
+  simulator::Host& collector = cluster.get_store_host(ids[0]);
+  for (const NodeId id : std::span(ids).subspan(1, 3)) {
+    cluster.get_network().partition(collector, cluster.get_store_host(id));
+    cluster.get_network().reset_connections({&collector, &cluster.get_store_host(id)});
+  }
+  may_finish_marking = true;
+  for (int restart_count = 0; restart_count < 4 && !cycle.is_ready(); ++restart_count) {
+    cluster.run_for(6s);
+    collector.kill();
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(ids[0]));
+  }
+  const bool has_cycle_ended = cycle.is_ready();
+  cluster.get_network().unblock_all();
+  VARVE_ASSIGN_OR_RETURN(const GcCycleRecord record, cluster.run(cycle.wait_for_value()));
+  if (!has_cycle_ended) return absl::UnknownError("the cycle has outlasted restart_count=4");
+  EXPECT_THAT(record.last_summary().warnings(), testing::Contains(testing::HasSubstr("delayed")));
+  EXPECT_EQ(find_immediate_reason({}, {.summary = record.last_summary()}, {}, false), "free_space");
+  return cluster.verify_all_disks();
+}
+
+TEST(GcStripeTest, RestartsOfACollectorDoNotDelayTheNextCycle) {
+  expect_rule_is_necessary("gc.disturbed_cycle_has_a_timeout", "outlasted",
+                           end_cycle_beside_restarting_collector);
+}
+
 TEST(GcStripeTest, CycleDoesNotEndEarlyWithoutAutomaticCollection) {
   GcOptions options = GcCluster::get_test_options();
   options.schedule.is_automatic = false;

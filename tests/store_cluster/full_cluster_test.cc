@@ -161,9 +161,9 @@ TEST(FullClusterTest, ReturnOfALostNodeFreesTheSurplusCopies) {
 TEST(FullClusterTest, FullNodeThatLeavesDoesNotBlockNarrowing) {
   for (const bool is_drained : {false, true}) {
     StripeCluster cluster;
-    const auto blocks = cluster.create_objects(60);
+    const auto blocks = cluster.create_objects(600);
     ASSERT_OK(cluster.put(blocks));
-    limit_free_space(cluster, NodeId{6}, 64 * kibibyte);
+    limit_free_space(cluster, NodeId{6}, 0);
     cluster.run_for(5s);
     ASSERT_TRUE(cluster.get_placement().has_full_nodes());
     is_drained ? set_draining(cluster, NodeId{6}, true) : cluster.remove_node(NodeId{6});
@@ -195,11 +195,8 @@ TEST(FullClusterTest, FullNodeThatStaysDoesNotBlockNarrowing) {
 
 // The seed decides whether the full node has a record to compact.
 TEST(FullClusterTest, NodeThatFillsBeforeItHasAReserveFileDoesNotBlockNarrowing) {
-  expect_known_failure("no space on a disk", [] {
-    for (uint64_t seed = 1; seed <= 24; ++seed)
-      VARVE_RETURN_IF_ERROR(narrow_beside_full_node(seed, /*fill_delay=*/0s));
-    return Status();
-  });
+  for (uint64_t seed = 1; seed <= 24; ++seed)
+    EXPECT_OK(narrow_beside_full_node(seed, /*fill_delay=*/0s)) << "seed=" << seed;
 }
 
 // Three of the four remaining nodes have space for every copy.
@@ -218,6 +215,41 @@ TEST(FullClusterTest, RepairAvoidsANodeThatOtherFilesHaveFilled) {
   });
 }
 
+// Returns the bytes that the nodes gain if interrupt runs after the first victims were selected.
+uint64_t measure_interrupted_narrowing(const std::function<void(StripeCluster&)>& interrupt) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(600);
+  EXPECT_OK(cluster.put(blocks));
+  const auto count_live_bytes = [&] {
+    uint64_t byte_count = 0;
+    for (const StoreUsage& usage : list_usage(cluster)) byte_count += usage.live_bytes;
+    return byte_count;
+  };
+  const uint64_t initial_bytes = count_live_bytes();
+  const FragmentRange locator = cluster.get_locator(blocks.front());
+  set_draining(cluster, NodeId{6}, true);
+  cluster.run_for(5s);
+  const StripeCluster::Breakpoint breakpoint{StripeCluster::Breakpoint::Position::after_retirement};
+  const auto collection = cluster.start_collection(cluster.begin_epoch(), blocks, breakpoint);
+  interrupt(cluster);
+  cluster.run_for(5s);
+  breakpoint.may_continue.set_value(true);
+  cluster.run(collection.wait_for_value()).IgnoreError();
+  EXPECT_EQ(cluster.get_locator(blocks.front()), locator);
+  EXPECT_OK(cluster.read_and_compare(blocks));
+  return subtract_saturating(count_live_bytes(), initial_bytes);
+}
+
+// The bound admits the locators that the drain has moved.
+TEST(FullClusterTest, CancelledDrainEndsTheCopyingOfItsStripes) {
+  const auto cancel_drain = [](StripeCluster& cluster) { set_draining(cluster, NodeId{6}, false); };
+  EXPECT_LT(measure_interrupted_narrowing(cancel_drain), 20 * block_size);
+}
+
+TEST(FullClusterTest, NewEpochEndsTheCopyingOfStripes) {
+  EXPECT_LT(measure_interrupted_narrowing(&StripeCluster::begin_epoch), 20 * block_size);
+}
+
 void check_return_of_full_node(uint64_t seed) {
   SCOPED_TRACE(fmt::format("seed={}", seed));
   StoreClusterOptions options = make_small_options();
@@ -231,7 +263,7 @@ void check_return_of_full_node(uint64_t seed) {
   cluster.set_node_state(holder_id, meta::NODE_STATE_LOST);
   cluster.run_for(70s);
   ASSERT_OK(cluster.run_cycle(blocks));
-  limit_free_space(cluster, holder_id, 128 * kibibyte);
+  limit_free_space(cluster, holder_id, 0);
   cluster.set_node_state(holder_id, meta::NODE_STATE_UP);
   ASSERT_OK(cluster.restart_node(holder_id));
   cluster.run_for(70s);

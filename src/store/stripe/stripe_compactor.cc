@@ -2,6 +2,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/client/restart_detector.h"
@@ -111,7 +112,8 @@ StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& place
                                  StorePeers& peers, ObjectStore& store, ManifestReader& manifests,
                                  GcEpoch epoch, LiveBlockFinder find_live_blocks,
                                  OutcomeHandler handle_outcome)
-    : placement_(placement),
+    : meta_(context.meta),
+      placement_(placement),
       peers_(peers),
       store_(store),
       manifests_(manifests),
@@ -201,7 +203,9 @@ Task<> StripeCompactor::run_worker() {
     const Victim victim = std::move(victims_.back());
     victims_.pop_back();
     const GroupIndex group_index = victim.id.group_index;
-    Status status = group_timeouts_[group_index];
+    Status status = epoch_error_;
+    status.Update(check_list(*victim.list));
+    status.Update(group_timeouts_[group_index]);
     const StripeGroup& group = victim.table->groups[group_index];
     if (victim.inventory.is_decodable(group.code)) {
       if (victim.garbage_ratio < 1) status.Update(space_error_);
@@ -342,8 +346,30 @@ void StripeCompactor::add_to_batch(Batch& batch, const Victim& victim,
       !victim.has_absent_member && victim.garbage_ratio >= min_ratio && stripe.copied_bytes > 0;
 }
 
+Status StripeCompactor::check_list(const DropList& list) const {
+  if (!list.is_void(*placement_.get_table())) return {};
+  return make_error(StatusCode::kUnavailable, "group_index={} has changed during its collection",
+                    list.group_index);
+}
+
+Task<Status> StripeCompactor::check_batch(const Batch& batch) {
+  const GcEpoch epoch = (co_await meta::read_gc_epoch(meta_)).value_or(GcEpoch{});
+  if (epoch > request_.gc_epoch && is_rule_enforced("stripe.marks_are_of_current_epoch")) {
+    epoch_error_ = make_error(StatusCode::kAborted, "gc_epoch={} has been followed by gc_epoch={}",
+                              request_.gc_epoch, epoch);
+  }
+  VARVE_CO_RETURN_IF_ERROR(epoch_error_);
+  Status status;
+  for (const RetiredStripe& stripe : batch.stripes) {
+    status = check_list(*stripe.list);
+    if (status.ok()) break;
+  }
+  co_return status;
+}
+
 Task<Status> StripeCompactor::put_survivors(Batch& batch) {
   if (batch.survivors.empty()) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(co_await check_batch(batch));
   uint64_t copied_bytes = 0;
   for (const RetiredStripe& stripe : batch.stripes) copied_bytes += stripe.copied_bytes;
   // Compaction may use the reserves of a full node. Narrowing takes space, so it may not.

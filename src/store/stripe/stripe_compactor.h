@@ -90,10 +90,15 @@ class StripeCompactor {
                                                           const StripeInventory& inventory);
   void add_to_batch(Batch& batch, const Victim& victim, const StripeManifest& manifest,
                     std::vector<EncodedObject> survivors);
+  // Fails if no verdict could drop the stripes of list, so that copies would only take space.
+  Status check_list(const DropList& list) const;
+  // Fails if copying the survivors of batch would free nothing.
+  Task<Status> check_batch(const Batch& batch);
   Task<Status> put_survivors(Batch& batch);
   Task<Status> drop_stripes(std::span<const RetiredStripe> stripes);
   Task<> finish_batch(Batch batch);
 
+  meta::MetaStore& meta_;
   PlacementView& placement_;
   StorePeers& peers_;
   ObjectStore& store_;
@@ -112,6 +117,7 @@ class StripeCompactor {
   // Until finish_victims returns, these spare further victims the same failure.
   std::map<GroupIndex, Status> group_timeouts_;
   Status space_error_, narrowing_error_;
+  Status epoch_error_;  // Once the epoch has ended, every block counts as live.
   StripeCompactionResult result_;
   TaskGroup workers_;
 };
