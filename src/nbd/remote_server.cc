@@ -62,7 +62,8 @@ Task<> RemoteServer::run_ping() {
   TaskGroup group;
   group.spawn(store_result(exchange_ping(), status, is_done));
   for (MonotonicTime deadline = last_ping_time_ + options_.ping_timeout; !status;) {
-    const Duration elapsed_time = runtime_.get_monotonic_time() - last_ping_time_;
+    const Duration elapsed_time =
+        options_.ping_timeout - (deadline - runtime_.get_monotonic_time());
     const MonotonicTime poll_time = std::min(get_next_poll_time(elapsed_time), deadline);
     if (co_await is_done.wait_until(poll_time) || status) continue;
     if (poll_time == deadline) {

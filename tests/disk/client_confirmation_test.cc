@@ -288,7 +288,7 @@ class UnreadRepliesTest : public testing::Test {
 };
 
 TEST_F(UnreadRepliesTest, GatewayClosesAClientThatReadsNothingAndDropsItsWrite) {
-  cluster_.run_for(61s);
+  cluster_.run_for(2min + 1s);
   EXPECT_FALSE(receive_replies(read_count).ok());
   cluster_.run_for(10s);
   EXPECT_EQ(cluster_.read(*reader_, 3).value(), std::string(3, '\0'));
