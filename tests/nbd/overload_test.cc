@@ -62,21 +62,21 @@ TEST_F(OverloadTest, DisksShareOneRateOfRetriesAndResumeTogether) {
   EXPECT_TRUE(wait_for_all_writes(1s));
 }
 
-// The gateway runs for 10 ms of each second, and each reply takes longer than that.
-TEST_F(OverloadTest, StarvedGatewayDoesNotSuspectTheOwner) {
-  for (size_t index = 0; index < NbdCluster::node_count; ++index)
-    cluster_.get_network().set_send_delay(cluster_.get_host(index), {20ms, 20ms});
-  cluster_.get_exports().attach_call_count = 0;
-  for (const auto& client : clients_) {
-    gateway_host_.pause();
-    client->submit({NbdCommand::write, 0, 0, 1, make_filled_buffer(1, 1)},
-                   [this](const Result<NbdReply>& reply) { success_count_ += reply.ok(); });
-    cluster_.run_for(1s);
-    gateway_host_.resume();
-    cluster_.run_for(10ms);
-  }
-  EXPECT_TRUE(wait_for_all_writes(1s));
-  EXPECT_EQ(cluster_.get_exports().attach_call_count, 0);
+// Neither process runs for 3 s, and the gateway continues first. While it ran, the write has waited
+// for only 50 ms.
+TEST(StarvedGatewayTest, OwnDelayDoesNotMakeItSuspectTheOwner) {
+  NbdCluster cluster;
+  simulator::Host& gateway_host = cluster.start_gateway();
+  const auto client = cluster.connect(NbdCluster::gateway_address);
+  cluster.run_for(3s);
+  cluster.get_exports().attach_call_count = 0;
+  simulator::Host& owner_host = cluster.get_owner_host();
+  owner_host.pause();
+  cluster.schedule_after(40ms, [&] { gateway_host.pause(); });
+  cluster.schedule_after(3s, [&] { gateway_host.resume(); });
+  cluster.schedule_after(3s + 10ms, [&] { owner_host.resume(); });
+  EXPECT_OK(cluster.run(client->write(0, make_filled_buffer(1, 1))));
+  EXPECT_EQ(cluster.get_exports().attach_call_count, 0);
 }
 
 // The other nodes refuse the first round of the search, whose last attempt is at the former owner.
