@@ -33,7 +33,7 @@ class ThreadTimeReader:
 
     def read_times(self) -> dict[str, int]:
         for pid in self._pids:
-            for path in Path(f"/proc/{pid}/task").iterdir():
+            for path in Path("/proc").glob(f"{pid}/task/*"):
                 with suppress(FileNotFoundError, ProcessLookupError):  # The thread has ended.
                     self._threads[path] = ((path / "comm").read_text(),
                                            int((path / "schedstat").read_text().split()[0]))

@@ -64,10 +64,11 @@ class Cluster:
     def stop_members(self) -> None:
         self.run_varve("cluster", "down")
 
-    def restart_with_setting(self, key: str, value: str) -> None:
+    def restart_with_setting(self, key: str, value: str | bool) -> None:
         self.stop_members()
         for path in self.directory.rglob("cluster.toml"):
-            path.write_text(re.sub(f"(?m)^{key} = .*", f'{key} = "{value}"', path.read_text()))
+            other_settings = re.sub(f"(?m)^{key} = .*\n", "", path.read_text())
+            path.write_text(f"{key} = {json.dumps(value)}\n{other_settings}")
         self.start_members()
 
     def get_status(self) -> Any:
