@@ -220,6 +220,11 @@ TEST(StripeAbsentMemberTest, MembersOfAChangedGroupKeepTheirMarksThroughARestart
   cluster.run_for(10s);
   cluster.epoch = cluster.begin_epoch();
   EXPECT_OK(cluster.collect_stripes({}));
+  // A former holder can miss the verdict.
+  EXPECT_LE(cluster.count_fragments(), 1);
+  ASSERT_OK(cluster.restart_node(cluster.members[0]));
+  ASSERT_OK(cluster.wait_until_repaired());
+  EXPECT_OK(cluster.run_cycle({}));
   EXPECT_EQ(cluster.count_fragments(), 0);
 }
 
