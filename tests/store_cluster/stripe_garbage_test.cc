@@ -1,5 +1,5 @@
 #include "store_cluster/stripe_cluster.h"
-#include "support/known_failure.h"
+#include "support/status_matchers.h"
 
 namespace varve::store {
 namespace {
@@ -17,7 +17,8 @@ Task<Status> collect_scheduled(StripeCluster& cluster, GcEpoch epoch, std::vecto
   meta::NodeContext context = cluster.get_client_node().get_context();
   for (const NodeId id : cluster.get_store_ids()) {
     context.node_id = id;
-    const double ratio = select_max_garbage_ratio(cluster.find_store(id)->get_usage(), false);
+    const double ratio = select_max_garbage_ratio(cluster.find_store(id)->get_usage(), false,
+                                                  StoreNodeOptions().max_stripe_garbage_ratio);
     StripeCollector collector(context, cluster.get_placement(), cluster.get_peers(),
                               cluster.get_client(),
                               {.epoch = epoch,
@@ -74,36 +75,38 @@ TEST(StripeGarbageTest, SurvivorsKeepTheirEncodingIfYoungOrIfRecompressionIsDisa
   EXPECT_EQ(measure_survivor_size_ratio(2min, /*recompression_age=*/{}), 1);
 }
 
-// The original space limit of bench/soak. The garbage in the packs comes on top.
 TEST(StripeGarbageTest, OverwritesLeaveAtMost130PercentOfTheInitialBytes) {
-  expect_known_failure("exceeds 130% of initial_bytes", []() -> Status {
-    constexpr size_t stripe_count = 40, blocks_per_stripe = 120;
-    StripeCluster cluster;
-    StoreCluster::Objects live_blocks;
-    const auto put_stripes = [&](size_t count) -> Status {
-      for (; count > 0; --count) {
-        const auto blocks = cluster.create_objects(blocks_per_stripe);
-        VARVE_RETURN_IF_ERROR(cluster.put(blocks));
-        live_blocks.insert(live_blocks.end(), blocks.begin(), blocks.end());
-      }
-      return Status();
-    };
-    VARVE_RETURN_IF_ERROR(put_stripes(stripe_count));
-    const uint64_t initial_bytes = cluster.read_status().live_bytes;
-    // New blocks replace 40% of each stripe.
-    size_t index = 0;
-    std::erase_if(live_blocks, [&](const EncodedObject&) { return index++ % 5 < 2; });
-    VARVE_RETURN_IF_ERROR(put_stripes(stripe_count * 2 / 5));
-    cluster.run_for(2min);
-    const GcEpoch epoch = cluster.begin_epoch();
-    cluster.collect_garbage(epoch, live_blocks);
-    VARVE_RETURN_IF_ERROR(
-        cluster.call(collect_scheduled(cluster, epoch, collect_hashes(live_blocks))));
-    const uint64_t live_bytes = cluster.read_status().live_bytes;
-    if (live_bytes <= initial_bytes * 13 / 10) return Status();
-    return make_error(StatusCode::kResourceExhausted,
-                      "live_bytes={} exceeds 130% of initial_bytes={}", live_bytes, initial_bytes);
-  });
+  constexpr size_t stripe_count = 40, blocks_per_stripe = 120;
+  StripeCluster cluster;
+  StoreCluster::Objects live_blocks;
+  const auto put_stripes = [&](size_t count) {
+    for (; count > 0; --count) {
+      const auto blocks = cluster.create_objects(blocks_per_stripe);
+      ASSERT_OK(cluster.put(blocks));
+      live_blocks.insert(live_blocks.end(), blocks.begin(), blocks.end());
+    }
+  };
+  put_stripes(stripe_count);
+  const uint64_t initial_bytes = cluster.read_status().live_bytes;
+  // New blocks replace 40% of each stripe.
+  size_t index = 0;
+  std::erase_if(live_blocks, [&](const EncodedObject&) { return index++ % 5 < 2; });
+  put_stripes(stripe_count * 2 / 5);
+  cluster.run_for(2min);
+  const GcEpoch epoch = cluster.begin_epoch();
+  cluster.collect_garbage(epoch, live_blocks);
+  ASSERT_OK(cluster.call(collect_scheduled(cluster, epoch, collect_hashes(live_blocks))));
+  EXPECT_LE(cluster.read_status().live_bytes, initial_bytes * 13 / 10);
+}
+
+TEST(StripeGarbageTest, SpaceOfDroppedStripesIsFreedBeforeTheCleanupDelay) {
+  StripeCluster cluster({.node = {.local_store = {.cleanup_delay = 1h}}});
+  ASSERT_OK(cluster.put(cluster.create_objects(4000)));
+  cluster.run_for(2min);
+  const uint64_t initial_bytes = cluster.read_status().stored_bytes;
+  ASSERT_OK(cluster.call(collect_scheduled(cluster, cluster.begin_epoch(), {})));
+  cluster.run_for(2s);
+  EXPECT_LT(cluster.read_status().stored_bytes, initial_bytes / 2);
 }
 
 }  // namespace

@@ -108,6 +108,8 @@ Task<Status> Compactor::compact_packs(CompactionGoal goal, CompactionResult& res
     }
     status.Update(co_await compact_group(rest.first(count), result));
     VARVE_CO_RETURN_IF_ERROR(files_.get_device_status());
+    // Stripes are compacted meanwhile, and their survivors already take space.
+    status.Update(ignore_full_device(co_await puncher_.punch_holes(result)));
     rest = rest.subspan(count);
   }
   // Packs for puts that were closed while they were empty.

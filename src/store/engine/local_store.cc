@@ -55,6 +55,7 @@ Task<> LocalStore::Components::run_cleanups() {
   while (files.get_device_status().ok()) {
     if (!is_cleanup_requested) co_await has_cleanup_request.wait_for(options.cleanup_delay);
     is_cleanup_requested = false;
+    dropped_bytes = 0;
     if (!std::exchange(is_cleanup_due, false)) continue;
     const Status status = (co_await compactor.compact(CompactionGoal::economical)).status();
     if (status.ok()) continue;

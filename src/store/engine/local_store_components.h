@@ -91,6 +91,7 @@ struct LocalStore::Components {
   IntrusiveList<DropCandidates> drop_candidates;
   bool is_cleanup_due = false;
   bool is_cleanup_requested = false;
+  uint64_t dropped_bytes = 0;  // Since the start of the last cleanup.
   Condition has_cleanup_request;
   TaskGroup tasks;
 };

@@ -5,6 +5,11 @@
 
 namespace varve::store {
 
+namespace {
+// Larger drops are freed without the cleanup_delay, since new copies of their survivors exist.
+constexpr uint64_t stored_bytes_per_dropped_byte = 100;
+}  // namespace
+
 Task<Status> LocalStore::Components::drop_objects(std::vector<Hash> hashes, GcEpoch epoch,
                                                   DropFilter filter) {
   co_return co_await for_each_slice(
@@ -29,6 +34,11 @@ Task<Status> LocalStore::Components::drop_slice(std::span<const Hash> hashes, Gc
     table.mark_deleted(entry.location);
     compactor.add_dropped_record(entry);
     is_cleanup_due = true;
+    dropped_bytes += entry.location.stored_size;
+  }
+  if (dropped_bytes > std::max(table.get_file_bytes() / stored_bytes_per_dropped_byte, mebibyte)) {
+    is_cleanup_requested = true;
+    has_cleanup_request.notify_all();
   }
   co_return Status();
 }

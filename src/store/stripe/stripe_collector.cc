@@ -15,11 +15,11 @@ namespace {
 constexpr size_t stripes_per_estimate = 64;
 // An estimate takes six round trips in series.
 constexpr size_t max_concurrent_estimate_count = 4;
-// The bounds of StripeCollection::max_garbage_ratio.
-constexpr double min_ratio = 0.1, max_ratio = 0.5;
+// The lower bound of StripeCollection::max_garbage_ratio, and its least value with screening.
+constexpr double min_ratio = 0.1, min_screened_ratio = 1.0 / 3;
 constexpr size_t sample_block_count = 128, screening_block_count = 32;
-// A stripe at max_garbage_ratio of one half passes this share of it in 19 of 20 screenings.
-constexpr double screening_threshold = 0.7;
+// A stripe at max_garbage_ratio of a third passes this share of it in 19 of 20 screenings.
+constexpr double screening_threshold = 0.6;
 constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
@@ -75,9 +75,7 @@ std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId
   return indexes;
 }
 
-// Stripes are compacted at half garbage, so that they average about 30%, and a block is copied
-// about once in its lifetime.
-double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
+double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough, double max_ratio) {
   if (is_thorough || usage.is_full) return min_ratio;
   // The ratio reaches its minimum before clients run out of space.
   const uint64_t free_bytes = subtract_saturating(usage.headroom_bytes, usage.fold_reserve_bytes);
@@ -284,7 +282,7 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
 Task<std::vector<StripeId>> StripeCollector::screen_stripes(const PartitionTable& table,
                                                             const InventoryPage& page,
                                                             std::vector<StripeId> ids) {
-  if (ids.empty() || collection_.max_garbage_ratio < max_ratio || collection_.erasure)
+  if (ids.empty() || collection_.max_garbage_ratio < min_screened_ratio || collection_.erasure)
     co_return ids;
   const StripeGroup& group = table.groups[ids.front().group_index];
   if (table.needs_narrowing(group) || can_free_full_member(placement_, peers_, group))

@@ -250,7 +250,9 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
                         !has_space_for_narrowing(placement_, peers_, min_headroom_for_batches));
   const Semaphore::Permit slot =
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
-  if (is_full) co_await finish_batch(std::exchange(dead_batch_, {}));
+  // The copies then take space that has just been freed.
+  if (is_full || copy_batch_.survivors.size() + survivors.size() >= batch_survivor_count)
+    co_await finish_batch(std::exchange(dead_batch_, {}));
   add_to_batch(copy_batch_, victim, manifest, std::move(survivors));
   if (is_full || copy_batch_.survivors.size() >= batch_survivor_count ||
       copy_batch_.block_count >= max_batch_block_count) {
