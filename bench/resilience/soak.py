@@ -67,7 +67,6 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seconds", type=int, default=1800, help="the duration of the load")
     parser.add_argument("--retention-seconds", type=int, default=180)
     parser.add_argument("--mebibytes-per-second", type=float, default=10, help="over all disks")
-    parser.add_argument("--low-garbage", action="store_true", help="set that key of the cluster")
     arguments = parser.parse_args()
     if not 3 * SAMPLE_INTERVAL_SECONDS <= arguments.retention_seconds <= arguments.seconds / 4:
         parser.error(f"--retention-seconds must be between {3 * SAMPLE_INTERVAL_SECONDS} and a "
@@ -165,8 +164,6 @@ def main() -> None:
     arguments = parse_arguments()
     with create_cluster(arguments, "--retention", f"{arguments.retention_seconds}s") as cluster:
         cluster.restart_with_setting("cache_size", CACHE_SIZE)
-        if arguments.low_garbage:
-            cluster.restart_with_setting("low_garbage", True)
         writers = [DiskWriter(cluster, f"soak-{index}", DISK_SIZE) for index in range(DISK_COUNT)]
         samples = run_load(cluster, writers, arguments)
         for writer in writers:

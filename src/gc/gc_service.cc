@@ -184,8 +184,7 @@ Task<Result<GcSweepResponse>> GcService::poll_sweep(GcJobRequest request) {
 Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest request) {
   GcWorker::StripeJob job{.request = request,
                           .max_garbage_ratio = store::select_max_garbage_ratio(
-                              local_store_.get_usage(), request.is_thorough(),
-                              store_node_.get_stripe_node().max_garbage_ratio),
+                              local_store_.get_usage(), request.is_thorough()),
                           .erasure = erasure_.get_stripe_erasure(GcEpoch{request.epoch()})};
   VARVE_CO_ASSIGN_OR_RETURN(GcWorker::StripeProgress progress,
                             co_await worker_.poll_stripe_collection(std::move(job)));

@@ -78,9 +78,6 @@ struct ClusterConfig {
   // nodes have processors and device flushes to spare; see
   // journal/log/decisions/ticks-or-latency.md.
   bool has_low_write_latency = false;
-  // Under constant overwrites it stores a sixth less, but copies several times as many blocks. Turn
-  // it on where space costs more than CPU time; journal/gc/decisions/garbage-or-copies.md.
-  bool has_low_garbage = false;
 
   bool is_local() const { return local_base_port != 0; }
   const NodeConfig* find_node(NodeId id) const;

@@ -46,7 +46,6 @@ void visit_cluster_keys(ClusterConfig& config, auto& visitor) {
   visitor.visit_key("cache_size", OptionalSizeField{config.cache_bytes});
   visitor.visit_key("max_nbd_connections", config.max_nbd_connection_count);
   visitor.visit_new_key("low_write_latency", config.has_low_write_latency, /*absent_value=*/false);
-  visitor.visit_new_key("low_garbage", config.has_low_garbage, /*absent_value=*/false);
 }
 
 void visit_node_keys(NodeConfig& node, auto& visitor) {

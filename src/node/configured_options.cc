@@ -72,11 +72,6 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const DeviceS
   schedule.max_interval = std::max(config.gc_interval, schedule.min_interval);
   // A cycle starts at a poll, and with a short retention a late cycle leaves much garbage.
   schedule.usage_poll_interval = std::clamp<Duration>(config.retention / 256, 1s, 5s);
-  if (config.has_low_garbage) {
-    options.store.max_stripe_garbage_ratio = 0.15;  // Below the gain of widening 2+2 to 3+2.
-    options.store.local_store.max_garbage_ratio = 0.07;
-    schedule.max_marks_per_garbage_object = 100;
-  }
   return options;
 }
 

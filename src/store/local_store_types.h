@@ -61,10 +61,10 @@ struct LocalStoreOptions {
   // The pages of each run that one step of a listing or a sweep reads.
   uint32_t index_scan_page_count = 16;
 
-  // The share of the pack bytes that a compaction leaves as garbage. At 22% it copies a written
-  // block about once, and at 5% three to five times; see
+  // The share of the pack bytes that a compaction leaves as garbage. At 30% it copies a written
+  // block about 0.6 times, and at 5% three to five times; see
   // journal/store/decisions/compaction.md.
-  double max_garbage_ratio = 0.22;
+  double max_garbage_ratio = 0.30;
   double thorough_garbage_ratio = 0.05;
   // How long after a drop its effect is saved and its space reclaimed.
   Duration cleanup_delay = 10s;

@@ -47,7 +47,6 @@ TEST(ClusterConfigTest, ReadsWhatItWrites) {
   config.recompression_age = 0s;
   config.nodes[0].log_device_directory = "/etc/varve/~log";
   config.has_low_write_latency = true;
-  config.has_low_garbage = true;
   config.nodes[0].failure_domain = "rack \"1\"\\\n";
   const std::string text = format_cluster_config(config);
   EXPECT_THAT(text, HasSubstr("credentials_directory = \"credentials\""));

@@ -17,8 +17,7 @@ Task<Status> collect_scheduled(StripeCluster& cluster, GcEpoch epoch, std::vecto
   meta::NodeContext context = cluster.get_client_node().get_context();
   for (const NodeId id : cluster.get_store_ids()) {
     context.node_id = id;
-    const double ratio = select_max_garbage_ratio(cluster.find_store(id)->get_usage(), false,
-                                                  StoreNodeOptions().max_stripe_garbage_ratio);
+    const double ratio = select_max_garbage_ratio(cluster.find_store(id)->get_usage(), false);
     StripeCollector collector(context, cluster.get_placement(), cluster.get_peers(),
                               cluster.get_client(),
                               {.epoch = epoch,

@@ -35,10 +35,6 @@ struct StoreNodeOptions {
   // write. A slow owner is usually late again soon, and each admission costs a write to etcd.
   Duration fallback_release_delay = 30s;
 
-  // While space is plentiful, a stripe is compacted at this share of garbage. Uniformly random
-  // overwrites then leave 0.22 bytes of garbage per live byte, and copy two blocks per written one.
-  double max_stripe_garbage_ratio = 1.0 / 3;
-
   Duration scrub_interval = 7 * 24h;
   // A periodic scrub reads faster only if it would otherwise take over half the interval.
   uint64_t periodic_scrub_bytes_per_second = 16 * mebibyte;

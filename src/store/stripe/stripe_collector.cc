@@ -15,8 +15,8 @@ namespace {
 constexpr size_t stripes_per_estimate = 64;
 // An estimate takes six round trips in series.
 constexpr size_t max_concurrent_estimate_count = 4;
-// The lower bound of StripeCollection::max_garbage_ratio, and its least value with screening.
-constexpr double min_ratio = 0.1, min_screened_ratio = 1.0 / 3;
+// The bounds of StripeCollection::max_garbage_ratio.
+constexpr double min_ratio = 0.1, max_ratio = 1.0 / 3;
 constexpr size_t sample_block_count = 128, screening_block_count = 32;
 // A stripe at max_garbage_ratio of a third passes this share of it in 19 of 20 screenings.
 constexpr double screening_threshold = 0.6;
@@ -75,7 +75,9 @@ std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId
   return indexes;
 }
 
-double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough, double max_ratio) {
+// At max_ratio, uniformly random overwrites leave 0.22 bytes of garbage per live byte, and copy two
+// blocks per written one. journal/gc/decisions/garbage-or-copies.md has other ratios.
+double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
   if (is_thorough || usage.is_full) return min_ratio;
   // The ratio reaches its minimum before clients run out of space.
   const uint64_t free_bytes = subtract_saturating(usage.headroom_bytes, usage.fold_reserve_bytes);
@@ -282,7 +284,7 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
 Task<std::vector<StripeId>> StripeCollector::screen_stripes(const PartitionTable& table,
                                                             const InventoryPage& page,
                                                             std::vector<StripeId> ids) {
-  if (ids.empty() || collection_.max_garbage_ratio < min_screened_ratio || collection_.erasure)
+  if (ids.empty() || collection_.max_garbage_ratio < max_ratio || collection_.erasure)
     co_return ids;
   const StripeGroup& group = table.groups[ids.front().group_index];
   if (table.needs_narrowing(group) || can_free_full_member(placement_, peers_, group))

@@ -40,7 +40,7 @@ std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId
                                              const std::set<NodeId>& replaced_ids = {});
 
 // Returns the max_garbage_ratio for nodes with this usage, which falls with their free space.
-double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough, double max_ratio);
+double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough);
 
 // One node's part of one cycle: in its assigned groups, it has a StripeCompactor compact
 // the stripes with much garbage, all that must be narrowed, and the narrow ones of full nodes.

@@ -12,8 +12,7 @@ namespace varve::store {
 struct StripeNode {
   StripeNode(meta::NodeContext context, LocalStore& store, PlacementView& view,
              const StoreNodeOptions& options)
-      : max_garbage_ratio(options.max_stripe_garbage_ratio),
-        placement(view),
+      : placement(view),
         peers(context, placement, options.peers),
         drop_lists(context, store, placement, peers),
         repairer(context, store, placement, peers, drop_lists, options),
@@ -22,7 +21,6 @@ struct StripeNode {
         locator_scrubber(context, store, placement, peers),
         unique_bytes(store, placement) {}
 
-  const double max_garbage_ratio;
   PlacementView& placement;
   StorePeers peers;
   DropLists drop_lists;
