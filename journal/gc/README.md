@@ -13,6 +13,7 @@ Generated by `scripts/index-journal`.
 | [When a collection cycle starts](decisions/collection-schedule.md) | 2027-01-08 | current |
 | [Erasing purged data](decisions/erasure.md) | 2027-01-10 | current |
 | [Garbage collection](decisions/garbage-collection.md) | 2027-01-08 | current |
+| [Less garbage, or fewer copies](decisions/garbage-or-copies.md) | 2027-01-10 | current |
 | [Resumable collection](decisions/resumable-collection.md) | 2027-01-08 | current |
 
 ## Measurements

@@ -12,6 +12,8 @@ Meeting 1.3 took [5% in packs](../measurements/faults-on-real-machines.md#soak),
 
 `bench/soak` checks 1.3 again, as an expected failure, and still fails above 1.9. `SteadyOverwritesStoreAtMost130PercentOfTheLiveBytes` and `OverwritesLeaveAtMost130PercentOfTheInitialBytes` show each cause, and are expected to fail.
 
+[A later change](../../gc/decisions/garbage-or-copies.md) lowered the ratio of stripes, and fixed the second.
+
 **Memory.** That criterion passed with 1.04. But in the last 220 s the two nodes that are never killed still grew from 635 to 678 MiB and from 367 to 384, the first in steps.
 A node disables the allocator's decommit, so its resident size is the peak so far. That fits the steps, and [a level heap](../../store/decisions/default-layout.md), but that run showed no bound. No short test can show this.
 
