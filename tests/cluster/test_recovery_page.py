@@ -17,6 +17,7 @@ LEDGER = "".join(f"invoice {number}: paid in full\n" for number in range(5000))
 def create_boot_sector():
     """Prints BOOT_MESSAGE and powers off. Partition 1 starts at 1 MiB."""
     code = bytes.fromhex(
+        "fa"  # cli: a timer interrupt would insert the BIOS's buffered output into the message
         "31c0 8ed8 fc"  # xor ax, ax; mov ds, ax; cld
         f"be407c baf803 b9{len(BOOT_MESSAGE):02x}00 f36e"  # rep outsb from 0x7c40 to the UART
         "ba0406 b80020 ef ebfe")  # Requests the ACPI sleep state that QEMU exits on; jmp $
