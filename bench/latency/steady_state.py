@@ -9,6 +9,7 @@ import shutil
 import signal
 import sys
 import time
+from bisect import bisect
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from contextlib import ExitStack
 from dataclasses import dataclass
@@ -101,8 +102,10 @@ def sample_load(cluster: Cluster, load: "Future[Any]",
 def summarize_retention(index: int, samples: list[Sample], report: Any,
                         arguments: argparse.Namespace) -> Metrics:
     start, end = (number * arguments.retention_seconds for number in (index, index + 1))
-    samples = [sample for sample in samples
-               if start <= sample.totals.unix_time - report["start_unix_seconds"] < end]
+    offsets = [sample.totals.unix_time - report["start_unix_seconds"] for sample in samples]
+    end_index = bisect(offsets, end)
+    # An overloaded machine can delay all samples of a retention.
+    samples = samples[min(bisect(offsets, start), end_index - 2):end_index]
     writes = report["writes"]
     write_size = writes["bytes_per_second"] / writes["per_second"]
     summary = aged.summarize_period([sample.totals for sample in samples], write_size)
