@@ -10,6 +10,7 @@ using nbd::NbdCommand;
 using nbd::NbdRequestHeader;
 
 constexpr Duration probe_progress_timeout = 1min;
+constexpr uint64_t max_reply_headers_size = 64 * kibibyte;
 
 // The header of a reply is short, and counts only once it is output.
 uint64_t get_reply_space_size(const NbdRequestHeader& header) {
@@ -192,7 +193,11 @@ uint64_t NbdFrontEnd::get_used_space() const {
 // gets first.
 bool NbdFrontEnd::try_reserve_reply_space(uint64_t size) {
   const uint64_t needed_size = get_used_space() + size;
-  const auto does_fit = [&] { return needed_size <= options_.private_buffer_bytes + shared_size_; };
+  // The headers of unsent replies can exceed the space of their reads, which must not stop a write.
+  const uint64_t header_size = size == 0 ? max_reply_headers_size : 0;
+  const auto does_fit = [&] {
+    return needed_size <= options_.private_buffer_bytes + shared_size_ + header_size;
+  };
   if (!does_fit()) {
     awaited_size_ = size;
     const bool is_within_limit = needed_size <= options_.private_buffer_bytes +

@@ -298,7 +298,7 @@ TEST_F(UnreadRepliesTest, GatewayClosesAClientThatReadsNothingAndDropsItsWrite) 
 
 TEST_F(UnreadRepliesTest, WriteWaitsForAClientThatReadsSlowly) {
   for (size_t count = 0; count < read_count; count += 4) {
-    cluster_.run_for(40s);
+    cluster_.run_for(25s);
     ASSERT_OK(receive_replies(4));
   }
   cluster_.run_for(1s);

@@ -12,6 +12,9 @@ then waited for good. In that test it took a race: the previous client's last wr
 **Limit.** For any other TCP client the proof is a byte behind that reply, so its write still waits until it reads.
 If it accepts no output for a minute of that wait, the gateway closes it and logs the cause, so it no longer hangs. The write is dropped, and the client may reconnect. `UnreadRepliesTest` has such a client, and a slow one.
 
+**A second wait.** With about half of the seeds that test's write never started, on any kind of socket: the headers of unsent replies exceeded the space of their reads by a few bytes.
+A request without reply data now has 64 KiB of slack.
+
 **Rejected.** A socket that is closed with unread data sends a reset, so a reply to a zero-window probe would also show that it is open. But `TCP_INFO` cannot tell that reply from an older segment that was delayed,
 and the kernel sends those probes up to two minutes apart.
 
