@@ -28,8 +28,6 @@ class Socket {
   // Completes when the kernel has accepted every byte.
   virtual Task<Status> send(BufferChain chain) = 0;
 
-  // The fast path of send, for a Socket that batches its output itself. It may always decline.
-  virtual bool try_send(ByteSpan /*header*/, const Buffer& /*payload*/) { return false; }
   // Waits until the peer has received everything that was sent. That proves that it had not closed
   // its socket when the last byte was sent, because a closed socket responds with a reset.
   virtual Task<Status> confirm_peer() = 0;

@@ -41,12 +41,6 @@ void SocketWriter::write_buffer(Buffer buffer) {
   has_output_.notify_all();
 }
 
-void SocketWriter::write_message(ByteSpan header, const Buffer& payload) {
-  if (queued_size_ == 0 && socket_ != nullptr && socket_->try_send(header, payload)) return;
-  write_bytes(header);
-  write_buffer(payload);
-}
-
 void SocketWriter::move_staged_bytes_to_chain() {
   if (chain_.empty()) chain_.reserve(initial_chain_capacity);
   if (staged_begin_ == staged_end_) return;

@@ -22,8 +22,6 @@ class SocketWriter {
 
   void write_bytes(ByteSpan bytes);
   void write_buffer(Buffer buffer);
-  // Like those two together, but tries Socket::try_send first.
-  void write_message(ByteSpan header, const Buffer& payload = {});
 
   // The number of bytes that are written and not yet accepted by the kernel.
   size_t get_queued_size() const { return queued_size_; }
