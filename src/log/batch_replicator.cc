@@ -77,7 +77,7 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
   if (write_class == WriteClass::synchronous) {
     context_.runtime.get_deferred_input().suspend();
   } else {
-    ticks_.record_entry(payload.size());
+    ticks_.record_entry(header.disk_id, payload.size());
   }
   if (!ticks_.is_periodic()) ticks_.update_period(now);  // Otherwise run_ticks does.
   if (write_class == WriteClass::synchronous || !ticks_.is_periodic()) {

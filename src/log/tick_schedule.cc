@@ -6,15 +6,24 @@ namespace varve::log {
 namespace {
 
 constexpr int periods_per_sample = 16;
-// Ticks stop at half of this. At this rate they merge few batches, but a log node syncs the batches
-// of three streams together.
-constexpr double min_entries_per_period = 1;
+// Ticks start at this rate, and stop at half of it.
+constexpr double min_entries_per_period = 4;
+// If many disks write to this stream, the other streams are likely to be as busy. Ticks then merge
+// few batches at this rate, but a log node syncs the batches of three streams together.
+constexpr double min_fleet_entries_per_period = 1;
 // Above either value the fixed cost of a batch is small, so the period is halved.
 constexpr double max_entries_per_period = 40;
 constexpr double max_bytes_per_period = 256 * kibibyte;
 constexpr int max_period_divisor = 4;
 
 }  // namespace
+
+void TickSchedule::record_entry(DiskId disk_id, uint64_t payload_size) {
+  ++entry_count_;
+  payload_bytes_ += payload_size;
+  if (disk_ids_.size() < min_fleet_disk_count && std::ranges::count(disk_ids_, disk_id) == 0)
+    disk_ids_.push_back(disk_id);
+}
 
 void TickSchedule::update_period(MonotonicTime now) {
   const Duration sample_duration = now - sample_start_time_;
@@ -26,10 +35,14 @@ void TickSchedule::update_period(MonotonicTime now) {
   const double load =
       std::max(entry_count / max_entries_per_period, byte_count / max_bytes_per_period);
   while (divisor < max_period_divisor && load > divisor) divisor *= 2;
-  const double min_entry_count = min_entries_per_period / (is_periodic() ? 2 : 1);
+  const bool has_many_disks = disk_ids_.size() == min_fleet_disk_count;
+  const double min_entry_count =
+      (has_many_disks ? min_fleet_entries_per_period : min_entries_per_period) /
+      (is_periodic() ? 2 : 1);
   period_ = entry_count >= min_entry_count ? max_period_ / divisor : Duration::zero();
   sample_start_time_ = now;
   entry_count_ = payload_bytes_ = 0;
+  disk_ids_.clear();
 }
 
 }  // namespace varve::log

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
+#include "base/ids.h"
 #include "base/units.h"
 
 namespace varve::log {
@@ -14,10 +17,7 @@ class TickSchedule {
   explicit TickSchedule(Duration max_period) : max_period_(max_period) {}
 
   // For each entry that may wait for a tick.
-  void record_entry(uint64_t payload_size) {
-    ++entry_count_;
-    payload_bytes_ += payload_size;
-  }
+  void record_entry(DiskId disk_id, uint64_t payload_size);
   void update_period(MonotonicTime now);
 
   // False while entries are too rare for waiting to merge them.
@@ -28,11 +28,14 @@ class TickSchedule {
   }
 
  private:
+  static constexpr size_t min_fleet_disk_count = 4;
+
   Duration max_period_;
   Duration period_{};
   MonotonicTime sample_start_time_;
   uint64_t entry_count_ = 0;
   uint64_t payload_bytes_ = 0;
+  absl::InlinedVector<DiskId, min_fleet_disk_count> disk_ids_;  // The sample's first distinct ones.
 };
 
 }  // namespace varve::log

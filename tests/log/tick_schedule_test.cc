@@ -5,6 +5,12 @@
 namespace varve::log {
 namespace {
 
+void record_entries(TickSchedule& schedule, uint64_t entry_count, uint64_t disk_count = 4,
+                    uint64_t payload_size = block_size) {
+  for (uint64_t index = 0; index < entry_count; ++index)
+    schedule.record_entry(DiskId{index % disk_count}, payload_size);
+}
+
 TEST(TickScheduleTest, AdaptsThePeriodToTheLoad) {
   // Entries of 4 KiB per second, and the expected period.
   const std::pair<int, Duration> steps[] = {{200, 0ms},    {300, 4ms},    {200, 4ms},
@@ -13,7 +19,7 @@ TEST(TickScheduleTest, AdaptsThePeriodToTheLoad) {
   TickSchedule schedule(4ms);
   MonotonicTime now;
   for (const auto& [entry_count, expected_period] : steps) {
-    for (int index = 0; index < entry_count; ++index) schedule.record_entry(block_size);
+    record_entries(schedule, entry_count);
     schedule.update_period(now += 1s);
     ASSERT_EQ(schedule.is_periodic(), expected_period > 0ms) << "entry_count=" << entry_count;
     if (!schedule.is_periodic()) continue;
@@ -22,16 +28,31 @@ TEST(TickScheduleTest, AdaptsThePeriodToTheLoad) {
   }
 }
 
+TEST(TickScheduleTest, FewDisksNeedFourEntriesPerPeriod) {
+  // Entries per second, the number of their disks, and whether ticks are expected.
+  const std::tuple<uint64_t, uint64_t, bool> steps[] = {
+      {900, 1, false}, {900, 3, false}, {1100, 1, true}, {600, 1, true},
+      {400, 1, false}, {400, 4, true},  {400, 3, false}};
+  TickSchedule schedule(4ms);
+  MonotonicTime now;
+  for (const auto& [entry_count, disk_count, expected_is_periodic] : steps) {
+    record_entries(schedule, entry_count, disk_count);
+    schedule.update_period(now += 1s);
+    ASSERT_EQ(schedule.is_periodic(), expected_is_periodic)
+        << "entry_count=" << entry_count << " disk_count=" << disk_count;
+  }
+}
+
 TEST(TickScheduleTest, ShortensThePeriodForFewLargeEntries) {
   TickSchedule schedule(4ms);
-  for (int index = 0; index < 1000; ++index) schedule.record_entry(100 * kibibyte);
+  record_entries(schedule, 1000, 4, 100 * kibibyte);
   schedule.update_period(MonotonicTime(1s));
   EXPECT_EQ(schedule.get_delay_to_next_tick(WallTime(1h)), 2ms);
 }
 
 TEST(TickScheduleTest, NeverTicksWithAPeriodOfZero) {
   TickSchedule schedule(0ms);
-  schedule.record_entry(block_size);
+  record_entries(schedule, 4);
   schedule.update_period(MonotonicTime(1us));
   EXPECT_FALSE(schedule.is_periodic());
 }
