@@ -174,17 +174,23 @@ Task<Result<SpaceUsage>> SimulatedDisk::get_space_usage(std::string path) {
   co_return SpaceUsage{capacity_bytes, subtract_saturating(capacity_bytes, get_used_bytes())};
 }
 
-Duration SimulatedDisk::draw_latency() {
+Duration SimulatedDisk::draw_latency(uint64_t byte_count) {
   Random& random = events_.get_random();
   const bool is_stalled = random.draw_bool(options_.stall_probability);
-  return random.draw_duration(is_stalled ? options_.stall_duration : options_.latency);
+  const Duration latency =
+      random.draw_duration(is_stalled ? options_.stall_duration : options_.latency);
+  if (options_.bandwidth == nullptr || byte_count == 0) return latency;
+  auto& [bytes_per_second, busy_until] = *options_.bandwidth;
+  busy_until = std::max(busy_until, events_.get_time()) +
+               Duration(byte_count * std::nano::den / bytes_per_second);
+  return busy_until - events_.get_time() + latency;
 }
 
-Task<Status> SimulatedDisk::submit(Effect effect) {
+Task<Status> SimulatedDisk::submit(Effect effect, uint64_t byte_count) {
   const Future<Status> result;
   const uint64_t number = next_number_++;
   pending_effects_.emplace(number, std::move(effect));
-  events_.schedule_after(draw_latency(), [this, number, result] {
+  events_.schedule_after(draw_latency(byte_count), [this, number, result] {
     if (auto pending = pending_effects_.extract(number)) result.set_value(pending.mapped()(true));
   });
   co_return co_await result.wait_for_value();

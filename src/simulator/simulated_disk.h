@@ -10,6 +10,12 @@
 
 namespace varve::simulator {
 
+// A device that transfers the bytes of reads and writes in their order of arrival.
+struct SimulatedBandwidth {
+  uint64_t bytes_per_second = 0;
+  Duration busy_until{};  // In the time of the EventQueue.
+};
+
 struct SimulatedDiskOptions {
   uint64_t capacity_bytes = 1024 * gibibyte;
   DurationRange latency{50us, 400us};
@@ -19,6 +25,8 @@ struct SimulatedDiskOptions {
   double write_error_probability = 0;
   double sync_error_probability = 0;
   double read_error_probability = 0;
+  // Unlimited if null. The disks of several hosts can share one.
+  std::shared_ptr<SimulatedBandwidth> bandwidth = {};
 };
 
 // The file system of one host. An operation takes effect when it completes, even if its caller has
@@ -66,8 +74,8 @@ class SimulatedDisk final : public FileSystem {
     FileMap entries;  // Changed atomically. A null value removes the entry.
   };
 
-  Duration draw_latency();
-  Task<Status> submit(Effect effect);
+  Duration draw_latency(uint64_t byte_count = 0);
+  Task<Status> submit(Effect effect, uint64_t byte_count = 0);
   Status check_space(const FileContents& contents, uint64_t new_size) const;
   Status check_directory(const std::string& path) const;
   void change_directory(FileMap entries);

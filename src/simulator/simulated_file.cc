@@ -14,7 +14,7 @@ Status make_io_error(std::string_view operation) {
 Task<Result<Buffer>> SimulatedFile::read(uint64_t offset, size_t size) {
   SimulatedDisk& disk = disk_;
   const std::shared_ptr<FileContents> contents = contents_;
-  co_await sleep_for(disk.draw_latency());
+  co_await sleep_for(disk.draw_latency(size));
   if (disk.events_.get_random().draw_bool(disk.options_.read_error_probability) ||
       !contents->is_readable(offset, size)) {
     co_return make_io_error("read");
@@ -29,8 +29,7 @@ Task<Status> SimulatedFile::write(uint64_t offset, Buffer data, Durability durab
               "unaligned direct write: offset={} size={} address={}", offset, data.size(),
               fmt::ptr(data.data()));
   // The bytes are read on completion, as by DMA, so that reusing the buffer early is visible.
-  return disk_.submit([&disk = disk_, contents = contents_, offset, data = std::move(data),
-                       durability](bool is_complete) {
+  auto effect = [&disk = disk_, contents = contents_, offset, data, durability](bool is_complete) {
     VARVE_RETURN_IF_ERROR(disk.check_space(*contents, offset + data.size()));
     Random& random = disk.events_.get_random();
     disk.events_.add_to_trace(compute_crc32c(data));
@@ -43,7 +42,8 @@ Task<Status> SimulatedFile::write(uint64_t offset, Buffer data, Durability durab
       contents->make_range_durable(offset, data.size());
     }
     return Status();
-  });
+  };
+  return disk_.submit(std::move(effect), data.size());
 }
 
 Task<Status> SimulatedFile::punch_hole(uint64_t offset, uint64_t size) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/task_group.h"
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
 
@@ -54,6 +55,21 @@ TEST_F(SimulatedDiskTest, PowerLossKeepsDropsOrTearsUnsyncedWrite) {
                 EXPECT_OK(write_page('c', Durability::synced, block_size));
               }),
               ElementsAre("a", "ab", "b"));
+}
+
+TEST_F(SimulatedDiskTest, DisksThatShareABandwidthWaitForEachOther) {
+  SimulatedDisk& other_disk = simulator_.add_host("other").get_disk();
+  const auto other_file = *simulator_.run(other_disk.open_file("/file", OpenMode::create));
+  disk_.get_options().bandwidth = other_disk.get_options().bandwidth =
+      std::make_shared<SimulatedBandwidth>(block_size);
+  const WallTime start_time = simulator_.get_wall_time();
+  const auto read_other_file = [&]() -> Task<> {
+    EXPECT_OK(co_await other_file->read(0, 2 * block_size));
+  };
+  TaskGroup reader;
+  reader.spawn(read_other_file());
+  EXPECT_OK(write_page('a', Durability::synced));
+  EXPECT_EQ((simulator_.get_wall_time() - start_time) / 1s, 3);
 }
 
 TEST_F(SimulatedDiskTest, PowerLossKeepsSyncedWrite) {
