@@ -33,6 +33,7 @@ def summarize_report(report: Any) -> Metrics:
     metrics = {
         **summarize_latency(writes, "write_"),
         **summarize_latency(reads, "read_"),
+        "longest_stall_ms": report["longest_stall_ms"],
         "mebibytes_per_second": (reads["bytes_per_second"] + writes["bytes_per_second"]) / MEBIBYTE,
         "mebibytes_per_cpu_second": cost["bytes_per_cpu_second"] / MEBIBYTE,
     }

@@ -51,13 +51,13 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
   const bool is_guaranteed = charge_guarantee(disk, cost);
   if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
   if (context_.store.awaits_nodes_with_space()) return false;
-  if (waiters_.empty() && !is_pacing() &&
+  if (queue_.empty() && !is_pacing() &&
       backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) {
     if (std::exchange(used_reserve_bytes_, 0) > 0)
       reserve_clock_ += get_max_unfolded_bytes() / reserve_divisor;
     return true;
   }
-  if (!waiters_.empty() || !has_capacity(cost)) return is_guaranteed && try_use_reserve(disk, cost);
+  if (!queue_.empty() || !has_capacity(cost)) return is_guaranteed && try_use_reserve(disk, cost);
   record_admission(cost);
   return true;
 }
@@ -71,29 +71,22 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   while (!has_disk_capacity(disk.admission) && !disk.is_closed()) co_await disk.changed.wait();
   while (payload_size == 0 && must_trims_wait()) co_await may_trims_proceed_.wait();
   const uint64_t cost = compute_write_cost(payload_size);
-  const uint64_t start_tag = std::max(disk.admission.finish_tag, virtual_time_);
-  disk.admission.finish_tag = start_tag + cost;
-  // A gateway withdraws and resends its waiting writes whenever it restarts or reconnects.
-  absl::Cleanup refund_cost = [&] { disk.admission.finish_tag -= cost; };
   const Duration guarantee_debt =
       disk.admission.guarantee_used_until - context_.runtime.get_monotonic_time();
-  Condition may_proceed;
-  const auto position = waiters_.emplace(start_tag, &may_proceed);
-  const absl::Cleanup leave_queue = [&] {
-    waiters_.erase(position);
-    notify_capacity();
-  };
-  while (position != waiters_.begin() || !has_capacity(cost)) {
-    if (position != waiters_.begin() || !has_backlog_capacity()) {
-      co_await may_proceed.wait();
+  WriteQueue::Entry entry(queue_, disk.admission, cost);
+  while (!entry.is_next() || !has_capacity(cost)) {
+    if (!entry.is_next() || !has_backlog_capacity()) {
+      co_await entry.may_proceed.wait();
     } else {
-      co_await may_proceed.wait_until(std::max(last_paced_time_ + compute_pacing_interval(cost),
-                                               context_.get_deadline(min_pacing_sleep)));
+      co_await entry.may_proceed.wait_until(
+          std::max(last_paced_time_ + compute_pacing_interval(cost),
+                   context_.get_deadline(min_pacing_sleep)));
     }
   }
-  std::move(refund_cost).Cancel();
+  const uint64_t previous_virtual_time = queue_.get_virtual_time();
+  entry.record_admission();
+  reserve_clock_ += queue_.get_virtual_time() - previous_virtual_time;
   progress_time_ = context_.runtime.get_monotonic_time();
-  reserve_clock_ += subtract_saturating(start_tag, std::exchange(virtual_time_, start_tag));
   record_admission(cost);
   // The wait pays off no debt, or pacing would make every disk look like one within its guarantee.
   disk.admission.guarantee_used_until =
@@ -104,7 +97,7 @@ void AdmissionController::charge_partial_blocks(DiskAdmission& disk, ByteRange r
   const uint64_t cost = range.get_partial_blocks().size() * partial_block_cost;
   if (cost == 0) return;
   const bool is_guaranteed = charge_guarantee(disk, cost);
-  if (waiters_.empty() && !is_pacing() && has_capacity(cost)) return;
+  if (queue_.empty() && !is_pacing() && has_capacity(cost)) return;
   if (is_guaranteed && try_use_reserve(disk, cost)) return;
   disk.finish_tag += cost;
 }
@@ -123,6 +116,11 @@ bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
 // A disk may hold as much of the reserve as is still free, so the disks that have used much of it
 // always leave some for the others.
 bool AdmissionController::try_use_reserve(DiskAdmission& disk, uint64_t cost) {
+  // The log is first in, first out, so the bytes in flight delay every later write.
+  if (backlog_.get_in_flight_bytes() >= 2 * context_.options.max_in_flight_bytes &&
+      is_rule_enforced("disk.reserve_keeps_in_flight_bound")) {
+    return false;
+  }
   const uint64_t free_bytes =
       subtract_saturating(get_max_unfolded_bytes() / reserve_divisor, used_reserve_bytes_);
   const uint64_t held_bytes = is_rule_enforced("disk.reserve_is_shared")
@@ -153,7 +151,7 @@ void AdmissionController::add_recovered_entries(OwnedDisk& disk) {
 
 void AdmissionController::notify_capacity() {
   may_trims_proceed_.notify_all();
-  if (!waiters_.empty()) waiters_.begin()->second->notify_all();
+  queue_.notify_next();
 }
 
 // Recovered entries repay their own share of the overdraft, which therefore never exceeds
@@ -249,9 +247,11 @@ bool AdmissionController::has_capacity(uint64_t cost) const {
          context_.store.is_full();
 }
 
+// The writes that have passed the queue raise its bound on bytes in flight, or they could fill it.
 bool AdmissionController::has_backlog_capacity() const {
+  const uint64_t max_bytes = context_.options.max_in_flight_bytes;
   return (get_free_bytes() > 0 &&
-          backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) ||
+          backlog_.get_in_flight_bytes() < max_bytes + std::min(used_reserve_bytes_, max_bytes)) ||
          writer_.is_fenced();
 }
 

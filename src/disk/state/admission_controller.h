@@ -4,16 +4,17 @@
 
 #include "disk/state/backlog.h"
 #include "disk/state/server_context.h"
+#include "disk/state/write_queue.h"
 
 namespace varve::disk {
 
 // Decides when a write may enter the log of one stream. As the unfolded bytes approach their bound,
 // writes are paced: the less backlog space is free, the longer the interval between them. They wait
-// for that, and for the bound on unacknowledged bytes, in start-time fair queueing, which gives
-// every disk the same cost per second. A disk that stays within a guaranteed rate passes that
-// queue. Invariants: while writes wait, those that pass them get at most the reserve, and beyond it
-// as much as the queue does. The stream's own entries and those of the running fold stay within the
-// bound. Thread: the stream's event loop. See journal/disk/decisions/pacing-writes.md.
+// for that, and for the bound on unacknowledged bytes, in a WriteQueue. A disk that stays within a
+// guaranteed rate passes that queue, up to twice the bound on unacknowledged bytes. Invariants:
+// while writes wait, those that pass them get at most the reserve, and beyond it as much as the
+// queue does. The stream's own entries and those of the running fold stay within the bound. Thread:
+// the stream's event loop. See journal/disk/decisions/pacing-writes.md.
 class AdmissionController {
  public:
   AdmissionController(ServerContext& context, const log::StreamWriter& writer,
@@ -102,11 +103,10 @@ class AdmissionController {
   ServerContext& context_;
   const log::StreamWriter& writer_;
   const Backlog& backlog_;
-  std::multimap<uint64_t, Condition*> waiters_;  // By start tag.
-  size_t waiting_count_ = 0;                     // Of calls of admit_write.
+  WriteQueue queue_{context_.runtime};
+  size_t waiting_count_ = 0;  // Of calls of admit_write.
   MonotonicTime progress_time_;
   Condition may_trims_proceed_;
-  uint64_t virtual_time_ = 0;
   uint64_t used_reserve_bytes_ = 0;
   uint64_t reserve_clock_ = 0;  // See DiskAdmission::reserve_tag.
   RunningFold fold_;
