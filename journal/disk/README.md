@@ -19,6 +19,7 @@ Generated by `scripts/index-journal`.
 | [Large reads without read-ahead into the cache](decisions/large-reads-without-read-ahead.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
 | [Moving the disk that causes the load](decisions/moving-the-dominant-disk.md) | 2027-01-08 | current |
+| [Overdue writes pass the fair queue](decisions/overdue-writes.md) | 2027-01-10 | current |
 | [Pacing writes by the free backlog space](decisions/pacing-writes.md) | 2027-01-10 | current |
 | [Partial writes](decisions/partial-writes.md) | 2027-01-08 | current |
 | [A large write is acknowledged from its fragments](decisions/payload-stripes.md) | 2027-01-10 | current |

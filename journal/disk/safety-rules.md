@@ -30,6 +30,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A snapshot is published under the epoch in which its head was built. | `disk.snapshot_requires_gc_epoch` | `disk`: `SnapshotIsBuiltAgainAfterACycle` | [snapshots](decisions/snapshots.md) |
 | A deleted snapshot stays for its disk's retention. | `disk.deleted_snapshot_is_retained` | `disk`: `DeletedSnapshotStaysForTheRetentionEvenIfThatIsShortened` | [snapshots](decisions/snapshots.md) |
 | Busy disks leave a part of the reserve to quiet ones. | `disk.reserve_is_shared` | `disk`: `QuietDiskPassesBusyOnesWhileNothingIsFolded` | [pacing-writes](decisions/pacing-writes.md) |
+| A disk does not wait for its fair share after a large write. | `disk.overdue_writes_pass` | `disk`: `DiskDoesNotStallAfterALargeWrite` | [overdue-writes](decisions/overdue-writes.md) |
+| The reserve does not fill the log's queue. | `disk.reserve_keeps_in_flight_bound` | `disk`: `QuietDiskWaitsOnlyForTheBoundOnBytesInFlight` | [overdue-writes](decisions/overdue-writes.md) |
 | Writes slow down before the bound on unfolded data. | `disk.writes_are_paced` | `disk`: `BusyDisksContinueThroughAPauseOfTheFold` | [pacing-writes](decisions/pacing-writes.md) |
 | Recovered entries do not stop a successor's writes. | `disk.takeover_leaves_backlog_space` | `disk`: `TakeoverAtTheBoundStallsNoDiskAndKeepsTheBound` | [pacing-writes](decisions/pacing-writes.md) |
 | A fold takes the stream's own entries beside recovered ones. | `disk.fold_shares_with_recovered_entries` | `disk`: `WritesKeepAShareOfTheFoldAfterATakeover` | [pacing-writes](decisions/pacing-writes.md) |

@@ -57,4 +57,10 @@ These are the mean stages, in ms, of the third further run with ticks. The tail 
 - **Reads have a p99 of 5.2 to 6.1 ms** without any tick or commit. The load generator itself is over 2 ms late for 10 ms per second.
 
 So no policy of the log reaches 5 ms on this machine. Separate devices for the five logs have not been measured.
-At 15,000 requests/s every variant stalled for 12 to 15 s, with commits of up to 50 ms at their p99; I suspect the virtual disk's limit on new data.
+At 15,000 requests/s every variant stalled for 12 to 15 s, with commits of up to 50 ms at their p99; the cause was [the fair queue](../../disk/decisions/overdue-writes.md).
+
+## A few disks
+
+Starting ticks at one write per period, not two, also made a lone disk with 500 writes/s wait for them. In single runs of `bench/isolation`, its p50 was 2.7 ms against 1.4 in de1f7e8, and 4.5 against 2.2 beside a sequential writer.
+At that rate ticks pay only by sharing syncs with other streams, which a writer cannot see. So it takes the number of its own writing disks as a sign of the cluster's load: with fewer than four in a sample of 45 ms, ticks start at four writes per period.
+Three later runs on another VM gave 1.2, 1.3 and 0.8 ms alone, and 2.4, 2.3 and 2.1 ms beside that writer. A thread of `mixed` has about 15 such disks by computation, so it keeps its ticks.

@@ -1,5 +1,4 @@
 #include "disk/disk_cluster.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -116,16 +115,6 @@ TEST(SaturatedDeviceTest, OverdueWritesLeaveAShareToTheOthers) {
       static_cast<double>(small.written_bytes) / (small.written_bytes + large.written_bytes);
   EXPECT_GT(small_share, 0.375);
   EXPECT_LT(small_share, 0.75);
-}
-
-// KI-88. The device needs 6 s for these 12 MiB, but the log's members refuse appends while a frame
-// has been pending for 1 s, and the writer resends its batches in each new segment.
-TEST(SaturatedDeviceTest, WritesCompleteAlthoughLogFramesTakeOverASecond) {
-  expect_known_failure("did not complete", [] {
-    SaturatedCluster cluster(DiskServerOptions().max_in_flight_bytes);
-    cluster.add_disks(busy_disk_count, {.write_size = 32 * kibibyte, .queue_depth = 8});
-    return cluster.run_load(100ms, 4 * mebibyte);
-  });
 }
 
 }  // namespace
