@@ -162,5 +162,42 @@ TEST(StaleLocatorTest, ReadOfACompactedStripeDoesNotWaitForPausedMembers) {
   EXPECT_EQ(compute_hash(*contents), blocks.front().hash);
 }
 
+// After a change of its group, a fragment is on another node than its member.
+TEST(StaleLocatorTest, ReadOfAMisplacedFragmentDoesNotWaitForPausedNodes) {
+  StripeCluster cluster;
+  const StoreCluster::Objects blocks = cluster.create_objects(60);
+  ASSERT_OK(cluster.put(blocks));
+  const std::vector<NodeId> members = cluster.get_members(blocks.front());
+  const FragmentId id = cluster.get_locator(blocks.front()).fragment_id;
+  const auto get_member = [&](size_t step) { return members[(id.index + step) % members.size()]; };
+  const auto records =
+      cluster.run(cluster.get_store_node(get_member(0))
+                      .call(cluster.find_store(get_member(0))->get({encode_fragment_key(id)})));
+  ASSERT_OK(cluster.run(cluster.get_store_node(get_member(1))
+                            .call(cluster.find_store(get_member(1))
+                                      ->put({records->front().value()}, ObjectClass::block, {}))));
+  cluster.drop_fragment(id);
+  StoreClient& client = cluster.create_client();
+  cluster.call(client.wait_for_table());
+  for (const size_t step : {3, 4}) cluster.get_store_host(get_member(step)).pause();
+  const Result<Buffer> contents =
+      cluster.call(run_with_timeout(3s, client.get(blocks.front().hash)));
+  ASSERT_OK(contents.status());
+  EXPECT_EQ(compute_hash(*contents), blocks.front().hash);
+}
+
+TEST(StaleLocatorTest, SearchFindsAMovingObjectWhileANodeIsPaused) {
+  StoreCluster cluster;
+  const EncodedObject object = cluster.create_objects(1).front();
+  const StoreCluster::Owners owners = cluster.read_table().get_entry(object.hash).owners;
+  cluster.get_store_host(owners[0]).pause();
+  const auto contents =
+      cluster.start_call(run_with_timeout(3s, cluster.get_client().get(object.hash)));
+  cluster.run_for(300ms);
+  auto put = cluster.find_store(owners[1])->put({object}, ObjectClass::block, {});
+  ASSERT_OK(cluster.run(cluster.get_store_node(owners[1]).call(std::move(put))));
+  EXPECT_OK(cluster.run(contents.wait_for_value()).status());
+}
+
 }  // namespace
 }  // namespace varve::store

@@ -8,6 +8,11 @@ Date: 2027-01-10. Commit: 03c1da84. Status: fixed.
 
 **Fix.** Once a member lacks its fragment and all other requests are late, the read waits 250 ms, and then looks the block up. If no other locator works, the search still waits for every node.
 
+**That was not all.** A read took 5.7 s in the next run, just after a drain had begun. Two more steps waited for paused nodes, and the logs do not tell which one it met:
+
+- The listing that finds a misplaced fragment waited for every node. It now ends after 250 ms if the responses suffice. Only a proof of absence needs all.
+- A round of a search that had missed a moving object ended only with the timeout. The nodes that have responded are now asked again after 0.5, 1 and 2 s. Those responses never count towards absence.
+
 **Rejected.** Giving up at once. During a repair one member lacks every fragment, and under load two others are often late, so many reads would search all nodes.
 
-**Test.** `ReadOfACompactedStripeDoesNotWaitForPausedMembers`.
+**Tests.** `StaleLocatorTest`.

@@ -263,6 +263,30 @@ Task<Result<StripeInventory>> FragmentClient::locate_fragment(Request request,
                                                               FragmentId id) {
   VARVE_CO_ASSIGN_OR_RETURN(const StripeGroup* group, table.find_group(id));
   const uint64_t key = get_fragment_sort_key(id.stripe_id.group_index, id.stripe_id.unix_time);
+  InventoryPage early_page;
+  const auto can_yield = [&] {
+    return early_page.stripes[id.stripe_id].can_yield_fragment(id.index, group->code);
+  };
+  {
+    // A complete listing waits for the timeout of each paused node, but only absence needs that.
+    constexpr Duration poll_interval = 250ms;
+    size_t pending_count = table.members.size();
+    Condition have_all_responded;
+    const auto ask_node = [&](NodeId node_id) -> Task<> {
+      Request node_request = request;
+      node_request.node_id = node_id;
+      node_request.table_version = table.version;
+      InventoryRange range{key, key};
+      (co_await add_inventory(node_request, range, {}, early_page)).IgnoreError();
+      if (--pending_count == 0) have_all_responded.notify_all();
+    };
+    TaskGroup requests;
+    for (const auto& [node_id, member] : table.members) requests.spawn(ask_node(node_id));
+    while (pending_count > 0) {
+      if (!co_await have_all_responded.wait_for(poll_interval) && can_yield()) break;
+    }
+  }
+  if (can_yield()) co_return std::move(early_page.stripes[id.stripe_id]);
   InventoryPage page = co_await list_stripes(request, table, InventoryRange{key, key});
   StripeInventory& inventory = page.stripes[id.stripe_id];
   if (!page.proves_absence || inventory.can_yield_fragment(id.index, group->code)) {

@@ -15,6 +15,9 @@ constexpr size_t max_slice_fetch_count = 512;
 // The local replica is preferred until it has this many more objects in flight than another.
 constexpr size_t local_load_allowance = 4;
 constexpr size_t max_read_repair_count = 16;
+// A round of a search can miss an object that moves, and a paused node delays the next round by a
+// whole timeout. So the nodes that have responded are asked again, at doubling intervals.
+constexpr Duration min_search_repetition_delay = 500ms;
 
 // Calls send with consecutive parts of elements that fit one get request, and clears elements.
 template <typename Element, typename Function>
@@ -198,10 +201,24 @@ Task<Status> ObjectFetcher::run_search_round(const FetchList& fetches) {
   const std::set<NodeId> ids = list_possible_holders(*table, context_.membership);
   if (ids.empty()) co_return make_error(StatusCode::kUnavailable, "no store node is known");
   SearchRound round{.pending_count = ids.size()};
+  std::vector<NodeId> idle_ids;
+  const auto ask_node = [&](NodeId id, bool is_repetition) -> Task<> {
+    if (is_repetition) {
+      (co_await request_objects({.node_id = id}, fetches)).IgnoreError();
+    } else {
+      co_await ask_during_search(id, fetches, round);
+    }
+    idle_ids.push_back(id);
+    round.has_changed.notify_all();
+  };
   TaskGroup requests;
-  for (const NodeId id : ids) requests.spawn(ask_during_search(id, fetches, round));
+  for (const NodeId id : ids) requests.spawn(ask_node(id, /*is_repetition=*/false));
+  Duration repetition_delay = min_search_repetition_delay;
   while (round.pending_count > 0 && !std::ranges::all_of(fetches, &Fetch::is_finished)) {
-    co_await round.has_changed.wait();
+    if (co_await round.has_changed.wait_for(repetition_delay)) continue;
+    repetition_delay *= 2;
+    for (const NodeId id : std::exchange(idle_ids, {}))
+      requests.spawn(ask_node(id, /*is_repetition=*/true));
   }
   if (table->version < placement_.get_newest_version()) {
     round.status.Update(
@@ -224,7 +241,6 @@ Task<> ObjectFetcher::ask_during_search(NodeId id, const FetchList& fetches, Sea
                                 : record->state() == meta::NODE_STATE_LOST);
   if (!is_dispensable) round.status.Update(status);
   --round.pending_count;
-  round.has_changed.notify_all();
 }
 
 Task<Status> ObjectFetcher::request_objects(StorePeers::Request request, const FetchList& fetches) {
