@@ -85,6 +85,7 @@ Generated by `scripts/index-journal`.
 | [A node counts a partition from the store nodes as their slowness](bugs/partition-delays-fallback-puts.md) | 2027-01-09 | fixed |
 | [A third empty directory was accepted after an interrupted start](bugs/refill-guard-misses-interrupted-start.md) | 2027-01-09 | fixed |
 | [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | fixed |
+| [Repair gave a lost node's data to a full node](bugs/repair-chooses-full-node.md) | 2027-01-10 | fixed |
 | [Repair filled a half-empty cluster until writes failed](bugs/repair-fills-the-cluster.md) | 2027-01-10 | fixed |
 | [A repair put crossed the floor of the clients' space](bugs/repair-put-crosses-floor.md) | 2027-01-10 | fixed |
 | [A device that filled right after the first puts could not be compacted](bugs/reserve-file-follows-first-puts.md) | 2027-01-10 | fixed |

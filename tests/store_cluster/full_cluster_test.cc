@@ -209,10 +209,43 @@ TEST(FullClusterTest, RepairAvoidsANodeThatOtherFilesHaveFilled) {
   cluster.run_for(10s);
   cluster.remove_node(NodeId{6});
   cluster.run_for(3min);
-  expect_known_failure("store node 2 is full, and accepts no repair", [&] {
-    VARVE_RETURN_IF_ERROR(cluster.wait_until_repaired());
-    return cluster.check_copy_counts(blocks, copy_count, copy_count + 1);
-  });
+  EXPECT_OK(cluster.wait_until_repaired());
+  EXPECT_OK(cluster.check_copy_counts(blocks, copy_count, copy_count + 1));
+}
+
+// Each group of 3+2 that loses a member has two other nodes to choose from.
+TEST(FullClusterTest, RepairOfStripesAvoidsANodeThatOtherFilesHaveFilled) {
+  StripeCluster cluster({.store_node_count = 7});
+  StoreCluster::Objects blocks;
+  for (int stripe_count = 0; stripe_count < 30; ++stripe_count) {
+    const auto stripe_blocks = cluster.create_objects(60);
+    ASSERT_OK(cluster.put(stripe_blocks));
+    std::ranges::copy(stripe_blocks, std::back_inserter(blocks));
+  }
+  cluster.run_for(3s);
+  limit_free_space(cluster, NodeId{2}, 0);
+  cluster.run_for(10s);
+  ASSERT_TRUE(cluster.get_placement().is_node_full(NodeId{2}));
+  cluster.remove_node(NodeId{6});
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+}
+
+// The node refuses the repair, and no later table moves the partitions that it has gained.
+TEST(FullClusterTest, RepairLeavesANodeThatFillsAfterTheLoss) {
+  StoreCluster cluster;
+  const auto blocks = cluster.create_objects(600);
+  ASSERT_OK(cluster.put(blocks));
+  cluster.run_for(3s);
+  const TableVersion version = cluster.read_table().version;
+  cluster.get_store_host(NodeId{2}).pause();
+  cluster.remove_node(NodeId{6});
+  while (cluster.read_table().version == version) cluster.run_for(10ms);
+  limit_free_space(cluster, NodeId{2}, 0);
+  cluster.get_store_host(NodeId{2}).resume();
+  cluster.run_for(3min);
+  expect_known_failure("store node 2 is full, and accepts no repair",
+                       [&] { return cluster.wait_until_repaired(); });
 }
 
 // Returns the bytes that the nodes gain if interrupt runs after the first victims were selected.

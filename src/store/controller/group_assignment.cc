@@ -26,8 +26,8 @@ constexpr StripeCode fallback_code{2, 2};
 
 class GroupAssigner {
  public:
-  explicit GroupAssigner(PartitionTable& table)
-      : groups_(table.groups), table_members_(table.members) {
+  GroupAssigner(PartitionTable& table, const std::set<NodeId>& full_ids)
+      : groups_(table.groups), table_members_(table.members), full_ids_(full_ids) {
     std::map<std::string, size_t> domain_indexes;
     for (const auto& [id, member] : table.members) {
       if (member.is_draining) continue;
@@ -159,9 +159,9 @@ class GroupAssigner {
     }
   }
 
-  // Gives member to the candidate with the fewest others of its domain in the group, then with the
-  // lowest load, and then with the fewest groups in common with the other members. Returns whether
-  // that is another node.
+  // Gives member to the candidate with the fewest others of its domain in the group, then with free
+  // space, then with the lowest load, and then with the fewest groups in common with the other
+  // members. Returns whether that is another node.
   bool try_replace_member(GroupIndex group_index, NodeId& member) {
     const StripeGroup& group = groups_[group_index];
     std::vector<size_t> domain_counts(domain_sizes_.size());
@@ -175,15 +175,16 @@ class GroupAssigner {
         sharing_costs[index] += shared_count * shared_count;
       }
     }
-    std::optional<std::tuple<size_t, double, bool, int, uint64_t, NodeId>> best_key;
+    std::optional<std::tuple<size_t, bool, double, bool, int, uint64_t, NodeId>> best_key;
     for (const auto& [id, candidate] : candidates_) {
       const bool is_new = id != member;
       const size_t domain_count = domain_counts[candidate.domain_index];
       if (is_new && std::ranges::count(group.members, id) > 0) continue;
       if (is_new && are_domains_limited_ && domain_count >= group.code.parity_count) continue;
-      const std::tuple key(
-          domain_count, static_cast<double>(candidate.group_count + is_new) / candidate.weight,
-          is_new, sharing_costs[candidate.index], compute_rendezvous_score(group_index, id), id);
+      const std::tuple key(domain_count, is_new && full_ids_.contains(id),
+                           static_cast<double>(candidate.group_count + is_new) / candidate.weight,
+                           is_new, sharing_costs[candidate.index],
+                           compute_rendezvous_score(group_index, id), id);
       if (!best_key || key < *best_key) best_key = key;
     }
     if (!best_key || std::get<NodeId>(*best_key) == member) return false;
@@ -195,6 +196,7 @@ class GroupAssigner {
 
   std::vector<StripeGroup>& groups_;
   const std::map<NodeId, TableMember>& table_members_;
+  const std::set<NodeId>& full_ids_;
   std::map<NodeId, Candidate> candidates_;
   PairCounts pair_counts_;
   std::vector<size_t> domain_sizes_;
@@ -217,8 +219,9 @@ void update_member_versions(const StripeGroup* previous, StripeGroup& group) {
 
 }  // namespace
 
-void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table) {
-  GroupAssigner assigner(table);
+void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table,
+                          const std::set<NodeId>& full_ids) {
+  GroupAssigner assigner(table, full_ids);
   if (table.members == previous.members && table.layout == previous.layout &&
       !assigner.has_unmarked_groups())
     return;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/placement/partition_table.h"
 
 namespace varve::store {
@@ -7,8 +9,10 @@ namespace varve::store {
 // table is the successor of previous. Adds the stripe groups that table.members call for, if
 // table.layout is stripes, and reassigns as few fragment indexes as it can, so that each member's
 // share follows its capacity. An index for which no other node qualifies keeps its departed or
-// draining node. Invariant: no group is removed or changes its code, because stripe ids refer to
+// draining node. A member of full_ids gains one only if the failure domains leave no other choice.
+// Invariant: no group is removed or changes its code, because stripe ids refer to
 // both. Thread: any; it is pure computation.
-void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table);
+void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table,
+                          const std::set<NodeId>& full_ids = {});
 
 }  // namespace varve::store

@@ -8,8 +8,9 @@ namespace {
 
 class PartitionAssigner {
  public:
-  explicit PartitionAssigner(const PartitionTable& table) {
+  PartitionAssigner(const PartitionTable& table, const std::set<NodeId>& full_ids) {
     select_candidates(table);
+    for (auto& [id, candidate] : candidates_) candidate.is_full = full_ids.contains(id);
     pair_counts_ = PairCounts(candidates_.size());
     for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
       keep_valid_owners(partition, table.entries[partition]);
@@ -56,6 +57,7 @@ class PartitionAssigner {
     size_t index = 0;
     size_t domain_index = 0;
     double weight = 0;
+    bool is_full = false;
     std::vector<PartitionIndex> partitions;
   };
 
@@ -109,9 +111,9 @@ class PartitionAssigner {
 
   Candidate* find_emptiest_candidate(PartitionIndex partition) {
     Candidate* best_candidate = nullptr;
-    std::tuple<double, int, uint64_t> best_key;
+    std::tuple<bool, double, int, uint64_t> best_key;
     for (auto& [id, candidate] : candidates_) {
-      const std::tuple key(candidate.get_next_load(),
+      const std::tuple key(candidate.is_full, candidate.get_next_load(),
                            count_shared_partitions(partition, candidate, nullptr),
                            compute_rendezvous_score(partition, id));
       if ((best_candidate == nullptr || key < best_key) && can_own(partition, candidate, nullptr)) {
@@ -124,7 +126,7 @@ class PartitionAssigner {
 
   bool move_partition(Candidate& source, Candidate& target) {
     constexpr size_t max_choice_count = 64;
-    if (target.get_next_load() >= source.get_load()) return false;
+    if (target.is_full || target.get_next_load() >= source.get_load()) return false;
     const size_t count = source.partitions.size();
     const size_t first_index = compute_rendezvous_score(count, source.id) % count;
     std::vector<PartitionIndex*> choices;
@@ -162,8 +164,8 @@ class PartitionAssigner {
 
 }  // namespace
 
-void assign_partitions(PartitionTable& table) {
-  PartitionAssigner assigner(table);
+void assign_partitions(PartitionTable& table, const std::set<NodeId>& full_ids) {
+  PartitionAssigner assigner(table, full_ids);
   assigner.fill_unassigned_slots();
   assigner.balance_load();
   assigner.write_owners(table);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "store/placement/partition_table.h"
 
 namespace varve::store {
@@ -7,7 +9,8 @@ namespace varve::store {
 // Changes as few owners of table as it can, so that each partition has three of table.members, in
 // as many failure domains as exist, and each member's share follows its capacity. A draining member
 // owns nothing unless fewer than three others remain. Versions are left unchanged.
+// A member of full_ids gains a partition only if no other can own it.
 // Thread: any; it is pure computation, of some tens of milliseconds for 200 members.
-void assign_partitions(PartitionTable& table);
+void assign_partitions(PartitionTable& table, const std::set<NodeId>& full_ids = {});
 
 }  // namespace varve::store

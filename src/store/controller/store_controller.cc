@@ -89,6 +89,32 @@ Task<> vacate_members(meta::NodeContext context, std::set<NodeId> ids,
   }
 }
 
+// Returns the full members that must not inherit the data of a departing one. A node that returns
+// gets its share back even if it is full, since it may still have that data.
+Task<Result<std::set<NodeId>>> list_avoided_members(meta::MetaStore& meta,
+                                                    const std::map<NodeId, TableMember>& previous,
+                                                    const std::map<NodeId, TableMember>& members) {
+  const auto list_active_ids = [](const std::map<NodeId, TableMember>& table_members) {
+    std::set<NodeId> ids;
+    for (const auto& [id, member] : table_members) {
+      if (!member.is_draining) ids.insert(id);
+    }
+    return ids;
+  };
+  const std::set<NodeId> previous_ids = list_active_ids(previous), ids = list_active_ids(members);
+  std::set<NodeId> full_ids;
+  if (ids == previous_ids || !std::ranges::includes(previous_ids, ids)) co_return full_ids;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                            co_await meta.list(full_node_key_prefix));
+  for (const NodeId id : ids) {
+    const std::string key = fmt::format("{}{}", full_node_key_prefix, get_value(id));
+    if (std::ranges::count(listing.entries, key, &meta::KeyValue::key) > 0) full_ids.insert(id);
+  }
+  // If most are full, the others would be full next.
+  if (ids.size() - full_ids.size() < std::max(copy_count, full_ids.size())) full_ids.clear();
+  co_return full_ids;
+}
+
 Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, NodeId id,
                                                  std::string address, ScrubPhase phase) {
   StoreScrubRequest request;
@@ -141,11 +167,13 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
     keep_vacated_members(table, *ledger, members);
     co_await vacate_members(context, list_members_to_vacate(*ledger, holdings, members), members);
   }
+  VARVE_CO_ASSIGN_OR_RETURN(const std::set<NodeId> full_ids,
+                            co_await list_avoided_members(context.meta, table.members, members));
   const TableVersion version = table.version;
-  const PlacementUpdate update =
-      co_await run_in_worker([layout, table = std::move(table), ledger = std::move(ledger),
-                              members = std::move(members), holdings = std::move(holdings)] {
-        return compute_placement_update(table, ledger, members, holdings, layout);
+  const PlacementUpdate update = co_await run_in_worker(
+      [layout, full_ids, table = std::move(table), ledger = std::move(ledger),
+       members = std::move(members), holdings = std::move(holdings)] {
+        return compute_placement_update(table, ledger, members, holdings, layout, full_ids);
       });
 
   std::string ledger_value = update.ledger ? update.ledger->serialize() : "";

@@ -41,15 +41,16 @@ std::vector<HolderSummary> summarize_holders(const PartitionTable& table,
 std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
                                                  std::map<NodeId, TableMember> members,
                                                  const ClusterHoldings& holdings,
-                                                 BlockLayout layout) {
+                                                 BlockLayout layout,
+                                                 const std::set<NodeId>& full_ids) {
   const bool is_first_table = table.version == TableVersion{};
   if (is_first_table && members.size() < copy_count) return std::nullopt;
   PartitionTable next = table;
   next.version = get_next(table.version);
   next.members = std::move(members);
-  if (next.members != table.members) assign_partitions(next);
+  if (next.members != table.members) assign_partitions(next, full_ids);
   next.layout = layout;
-  assign_stripe_groups(table, next);
+  assign_stripe_groups(table, next, full_ids);
 
   const std::vector<HolderSummary> summaries = summarize_holders(table, next.members, holdings);
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
@@ -85,9 +86,10 @@ std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
 PlacementUpdate compute_placement_update(const PartitionTable& table,
                                          std::optional<RedundancyLedger> ledger,
                                          std::map<NodeId, TableMember> members,
-                                         const ClusterHoldings& holdings, BlockLayout layout) {
+                                         const ClusterHoldings& holdings, BlockLayout layout,
+                                         const std::set<NodeId>& full_ids) {
   std::optional<PartitionTable> next =
-      compute_next_table(table, std::move(members), holdings, layout);
+      compute_next_table(table, std::move(members), holdings, layout, full_ids);
   if (ledger) {
     record_debts(*ledger, table, next ? *next : table, holdings);
     clear_repaired_debts(*ledger, table, next ? *next : table, holdings);

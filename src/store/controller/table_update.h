@@ -6,11 +6,13 @@
 // The decisions of the controller. Thread: any; they are pure computation.
 namespace varve::store {
 
-// Returns the successor of table for members, or nullopt if it needs none.
+// Returns the successor of table for members, or nullopt if it needs none. The members of full_ids
+// gain data only where no other can take it.
 std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
                                                  std::map<NodeId, TableMember> members,
                                                  const ClusterHoldings& holdings,
-                                                 BlockLayout layout = BlockLayout::replicas);
+                                                 BlockLayout layout = BlockLayout::replicas,
+                                                 const std::set<NodeId>& full_ids = {});
 
 // One transaction must write both.
 struct PlacementUpdate {
@@ -23,6 +25,7 @@ struct PlacementUpdate {
 PlacementUpdate compute_placement_update(const PartitionTable& table,
                                          std::optional<RedundancyLedger> ledger,
                                          std::map<NodeId, TableMember> members,
-                                         const ClusterHoldings& holdings, BlockLayout layout);
+                                         const ClusterHoldings& holdings, BlockLayout layout,
+                                         const std::set<NodeId>& full_ids = {});
 
 }  // namespace varve::store
