@@ -10,6 +10,6 @@ Date: 2027-01-10. Commit: 03c1da84. Status: fixed.
 
 **Rejected.** The full 12 MiB for an empty store: a purged store would keep them. Allocating the first step in the first put: on slow devices that put was hedged.
 
-**Tests.** `NodeThatFillsBeforeItHasAReserveFileDoesNotBlockNarrowing`. Three tests had relied on the missing file to make a node full. They now leave it no free byte, and two of them store ten times as many blocks.
+**Tests.** `NodeThatFillsBeforeItHasAReserveFileDoesNotBlockNarrowing`. Three tests had relied on the missing file to make a node full. They now leave it no free byte, and one of them stores ten times as many blocks.
 
 **Cost.** Up to five puts of a new store wait for an allocation and a sync.
