@@ -10,6 +10,7 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [Attachments that outlive their connection, and grants](decisions/attachments-and-grants.md) | 2027-01-08 | current |
 | [Attachments, sessions and origins](decisions/attachments.md) | 2027-01-10 | current |
+| [A restart of many gateways does little work, and keeps what it has done](decisions/cheap-restart.md) | 2027-01-10 | current |
 | [Changed blocks as a dirty bitmap](decisions/dirty-bitmaps.md) | 2027-01-10 | current |
 | [Restarting a gateway without closing its connections](decisions/gateway-restart.md) | 2027-01-08 | current |
 | [Several threads in a gateway](decisions/helper-threads.md) | 2027-01-10 | current |
