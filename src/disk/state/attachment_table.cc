@@ -10,6 +10,7 @@ AttachmentTable::AttachmentTable(const DiskRecord& record, history::AttachmentSt
                                  Condition& disk_changed)
     : epoch_(DiskEpoch{record.epoch()}),
       first_tracked_epoch_(DiskEpoch{record.first_tracked_epoch()}),
+      last_joined_rank_(head_state.fence),
       state_(apply_disk_record(std::move(head_state), record)),
       disk_changed_(disk_changed),
       last_refusal_(record.last_refusal()) {
@@ -69,7 +70,13 @@ bool AttachmentTable::are_all_resumable() const {
 }
 
 void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_shared) {
-  disk::record_entry(state_, entry, is_disk_shared);
+  log::EntryHeader header = entry;
+  if (entry.joined_attachment_id != AttachmentId{}) {
+    last_joined_rank_ = {entry.joined_attachment_id, entry.session_id};
+  } else if (entry.session_id == last_joined_rank_.session_id) {
+    header.joined_attachment_id = last_joined_rank_.attachment_id;
+  }
+  disk::record_entry(state_, header, is_disk_shared);
   if (std::exchange(last_writer_, entry.session_id) != entry.session_id)
     previous_writer_sequence_ = last_writer_sequence_;
   last_writer_sequence_ = entry.sequence;

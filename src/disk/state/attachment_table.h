@@ -126,6 +126,9 @@ class AttachmentTable {
 
   DiskEpoch epoch_;
   DiskEpoch first_tracked_epoch_;
+  // Only the first entry of a session names the attachment that it has joined. The record's fence
+  // can hide that from state_ while the session's later entries are recovered.
+  SessionRank last_joined_rank_;
   history::AttachmentState state_;
   Condition& disk_changed_;
   std::map<SessionId, OpenSession*> open_;
