@@ -18,3 +18,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - Without AVX-512 and on a shared virtual disk, one disk at depth 256 took about 50,000 writes/s, not 100,000, and a lone `database` writer's median was 0.47 ms, of which a commit took 0.25.
 - A lone writer still makes four loops poll, for about 1 ms of CPU time per write. Without polling its median was 0.69 ms instead of 0.48. Polling only on the owner has not been measured.
 - The periods of 1.4 and 0.7 ms above 40 writes per batch, and one disk's highest rate, have not been measured since the tick follows the number of writes.
+
+## Structure
+
+- `BatchReplicator` has more than one job. Beside sending batches, it runs the ticks, renews the lease with heartbeats, and tracks the dominant failure domain. The last two share only the members' state and the responses with the sender, and could be classes of their own.

@@ -60,7 +60,9 @@ On six busy cores of another machine, with 4 MiB of filled data per disk, the st
 - An open loop that offers more than the capacity still queues in the client, for up to 20 s at the p99. No admission rule can remove that.
 - **A quiet disk's p99 does not stay within twice its p99 alone if the log's device is saturated.** It waits for the 4 to 8 MiB in flight. A bound of 1 MiB about halved its p99, but raised that of the cold disks from 74 to 740 ms at 200 MiB/s.
 - **The log makes no progress if its frames take over a second** (KI-88). Members then refuse appends, the writer rolls its segment, and resends its batches, which the members write again. With 8 MiB/s for all five nodes, the stream rolled 80 times in 40 s,
-  and acknowledged next to nothing. At 16 MiB/s it recovered after 11 s. A member that answered a resent batch from its queue would end this.
+  and acknowledged next to nothing. At 16 MiB/s it recovered after 11 s. The load was 48 disks with writes of 32 KiB, as in `SaturatedDeviceTest`, with the default bound on bytes in flight.
+  The roll count is measured, and the mechanism is by reading. A member that answered a resent batch from its queue would probably end this.
+- The stall of 3 s in one `mixed` run (KI-80) was not reproduced, so it is unknown whether it had this cause.
 
 ## Tried and not kept: a window for large writes
 
