@@ -11,7 +11,8 @@ import pytest
 
 from etcd_records import read_records
 from local_cluster import FIXTURE_BASE_PORT, MEBIBYTE, LocalCluster, run_program, wait_until
-from nbd_client import NbdClient, read_export
+from nbd_client import NbdClient, NbdError, read_export
+from write_format_fixture import SNAPSHOT_SEQUENCE
 
 FIXTURE_DIRECTORY = Path(__file__).parent / "fixtures"
 ARCHIVE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
@@ -95,6 +96,26 @@ def test_every_state_of_fixture_is_restored(archive_path):
             assert client.read(1, 3) == b"new"
         scrub = cluster.run_json("cluster", "scrub")
         assert scrub["checked_copies"] > 0 and scrub["corrupt_copies"] == 0
+
+
+def test_project_group_snapshot_and_attachments_of_format_3_are_honoured():
+    with LocalCluster(base_ports=[FIXTURE_BASE_PORT]) as cluster:
+        digests = start_fixture(cluster, FIXTURE_DIRECTORY / "format-3-stripes.tar.xz")
+        result = cluster.run("disk", "create", "shop/fourth", "--size", MEBIBYTE, check=False)
+        assert result.returncode == 1 and "is 3 disks" in result.stderr
+        assert cluster.get_disk_info("shop/system")["labels"] == {"vm": "web"}
+
+        revoked_name, current_name = json.loads(
+            (cluster.directory / "attachments.json").read_text())
+        with pytest.raises(NbdError, match="is fenced"):
+            NbdClient(cluster.nodes[1].address, revoked_name)
+        with NbdClient(cluster.nodes[1].address, current_name) as client:
+            client.write(0, b"new")
+
+        cluster.run("group", "restore", "shop/web", "--snapshot", "nightly", "--in-place")
+        for name in ("shop/system", "shop/journal"):
+            sequence = cluster.get_disk_info(name)["last_sequence"]
+            assert read_digest(cluster, f"{name}@{sequence}") == digests[name][SNAPSHOT_SEQUENCE]
 
 
 def test_upgrade_waits_for_a_stopped_node_until_it_is_removed():

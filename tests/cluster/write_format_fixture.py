@@ -17,6 +17,7 @@ from nbd_client import TRIM, WRITE_ZEROES, NbdClient
 IMAGE_SIZE = MEBIBYTE + 100
 BLOCK_SIZE = 4096
 EXTENT_SIZE = 64 * BLOCK_SIZE
+SNAPSHOT_SEQUENCE = 3
 
 
 class DiskModel:
@@ -134,6 +135,26 @@ def write_disks(cluster):
             "stream": stream, "striped": striped, "duplicate": duplicate}
 
 
+def write_project(cluster):
+    """Adds records that need cluster version 3, and returns the model of each written disk."""
+    cluster.run("project", "create", "shop", "--max-disks", 3)
+    models = {}
+    for name in ("shop/system", "shop/journal"):
+        cluster.create_disk(name, MEBIBYTE, "--labels", "vm=web")
+        models[name] = DiskModel(cluster, name, bytes(MEBIBYTE))
+        models[name].apply_random_requests(SNAPSHOT_SEQUENCE)
+    cluster.run("group", "create", "shop/web", *models)
+    cluster.run("group", "snapshot", "shop/web", "nightly")
+    for model in models.values():
+        model.apply_random_requests(2)
+    cluster.create_disk("shop/empty", MEBIBYTE)
+    export_names = [
+        cluster.run_json("disk", "attach", "shop/empty", "--host", host, "--force")["export_name"]
+        for host in ("revoked-host", "current-host")]
+    (cluster.directory / "attachments.json").write_text(json.dumps(export_names))
+    return models
+
+
 def create_cluster(has_stripes=True):
     return LocalCluster("--threads", 1, "--retention", "36500d",
                         "--erasure-coding" if has_stripes else "--no-erasure-coding",
@@ -153,7 +174,7 @@ def archive_cluster(cluster, models, archive_path):
 def write_fixture(archive_path, has_stripes):
     with create_cluster(has_stripes) as cluster:
         cluster.start()
-        models = write_disks(cluster)
+        models = write_project(cluster) | write_disks(cluster)
         for node in cluster.nodes.values():
             node.pause()
         for node in cluster.nodes.values():
