@@ -31,12 +31,12 @@ class TlsTest : public UringTest {
 
   Result<Buffer> call(const TlsContext* client_tls, const TlsContext* server_tls, Method method,
                       BufferChain body = {}) {
-    RpcServer server(*runtime_, server_tls);
+    RpcServer server(*runtime_, server_tls, {.handshake_timeout = 1min});
     server.register_handler(node_method, echo_with_peer_name);
     server.register_handler(admin_method, echo_with_peer_name, PeerRole::admin);
     server.register_handler(client_method, echo_with_peer_name, PeerRole::client);
     VARVE_RETURN_IF_ERROR(server.listen("127.0.0.1:0"));
-    RpcClient client(*runtime_, client_tls);
+    RpcClient client(*runtime_, client_tls, {.response_timeout = 1min});
     return run(client.call(server.get_address(), method, std::move(body), 1min));
   }
 
