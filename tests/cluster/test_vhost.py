@@ -43,7 +43,7 @@ def reconnect(client):
         try:
             client.connect()
             client.start()
-        except ConnectionError:
+        except (ConnectionError, FileNotFoundError):  # A starting gateway replaces the socket.
             return False
         return True
 
