@@ -59,6 +59,10 @@ Task<Result<bool>> VhostServer::refresh_sizes(std::string disk_name) {
 
 Status VhostServer::listen_for(const exports::AttachmentName& name) {
   const std::filesystem::path path = directory_.get_socket_path(name);
+  // The kernel can close a killed gateway's listener later than the one that this gateway has
+  // replaced, which proves that the former has ended.
+  std::error_code error;
+  std::filesystem::remove(path, error);
   VARVE_ASSIGN_OR_RETURN(std::unique_ptr<Listener> listener,
                          services_.router.get_runtime().listen(path));
   Endpoint& endpoint = endpoints_[path];

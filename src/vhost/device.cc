@@ -49,6 +49,11 @@ std::string serialize_payload(const T& value) {
   return std::string(to_string_view(get_object_bytes(value)));
 }
 
+bool is_readable(const FileDescriptor& socket) {
+  pollfd entry{.fd = socket.get_number(), .events = POLLIN};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
 bool begins_start(MessageType type) {
   return type == MessageType::set_features || type == MessageType::get_inflight_file ||
          type == MessageType::set_inflight_file || type == MessageType::set_memory_table;
@@ -72,7 +77,10 @@ Device::Device(UringRuntime& runtime, SharedDescriptor socket, InflightRegion re
 Task<Status> Device::run(StateHandler record_state) {
   while (true) {
     record_state(!is_started_);
-    co_await poll_descriptor(runtime_, socket_, POLLIN);
+    // The wake-up for a message can arrive after that message has been read.
+    do {
+      co_await poll_descriptor(runtime_, socket_, POLLIN);
+    } while (!is_readable(*socket_));
     record_state(false);
     VARVE_CO_ASSIGN_OR_RETURN(Message message, co_await receive_message(runtime_, socket_));
     const MessageHeader header = message.header;

@@ -9,6 +9,7 @@ import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -260,9 +261,16 @@ def boot_guest(cluster):
 
 
 def pause_guest(cluster, gateway_path, path):
-    """Returns once the gateway's event loop has recorded the stop, which follows its reply."""
+    """Returns once the gateway has recorded the stop, which follows its reply."""
+    def is_stop_recorded():
+        for file in Path(f"/proc/{cluster.gateways[gateway_path].pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                if "varve-device" in os.readlink(file):
+                    return file.read_text().startswith("varve-device-1:s")
+        return False
+
     run_monitor_command(path, "stop")
-    cluster.run("vhost", "add", os.readlink(f"{path}.name"), "--gateway", gateway_path)
+    wait_until(is_stop_recorded, "the gateway had recorded the stop")
 
 
 def grow_disk(cluster, guest, gateway_path):
