@@ -137,6 +137,8 @@ Status KeeperClient::start_keeper(const FileDescriptor& listener) {
 
 // No connection is used before the list is complete, so an attempt that fails can be repeated.
 Task<Status> KeeperClient::resume_kept_connections(SharedDescriptor keeper) {
+  // Suspends also if the keeper has already replied, so that the constructor calls no handler.
+  co_await poll_descriptor(runtime_, keeper, POLLIN);
   std::vector<KeptConnection> connections;
   while (true) {
     if (KeptConnection connection; receive_kept_connection(*keeper, connection)) {

@@ -16,7 +16,7 @@ import pytest
 from guest import Guest, GuestFiles
 from local_cluster import MEBIBYTE, TIMEOUT, connect_socket, run_program, wait_until
 from nbd_client import read_export
-from test_gateway_restart import restart_gateway
+from test_gateway_restart import count_descriptors, list_keeper_pids, restart_gateway
 from test_guest import HASH_FILES, WRITE_FILES
 from vhost_client import (DISCARD, FLUSH, GET_ID, HAS_NEXT, IO_ERROR, IS_WRITABLE, MAX_DATA_SIZE,
                           OK, PAGE_SIZE, READ, SLOT_COUNT, UNSUPPORTED, WRITE, WRITE_ZEROES,
@@ -130,6 +130,26 @@ def test_each_write_is_applied_once_across_crashes(cluster, gateway_path):
             injector.join()
     assert cluster.get_disk_info("vm")["last_sequence"] == write_count
     assert read_export(gateway_path, "vm@now") == expected
+
+
+def test_stopped_device_continues_if_the_keeper_replies_at_once(cluster, gateway_path):
+    name, path = add_socket(cluster, gateway_path)
+    with VhostClient(path) as client:
+        keeper_pid = list_keeper_pids(cluster)[0]
+        wait_until(lambda: count_descriptors(keeper_pid) >= 6, "the keeper held the hypervisor")
+        client.stop()
+        cluster.run("vhost", "add", name, "--gateway", gateway_path)  # The stop is then recorded.
+        cluster.gateways[gateway_path].kill()
+        cluster.gateways[gateway_path].wait()
+        # On one processor, a real-time keeper preempts the gateway that connects to it.
+        processor = min(os.sched_getaffinity(0))
+        os.sched_setaffinity(keeper_pid, {processor})
+        with contextlib.suppress(PermissionError):
+            os.sched_setscheduler(keeper_pid, os.SCHED_FIFO, os.sched_param(1))
+        cluster.spawn("next-gateway", "gateway", "--listen", gateway_path,
+                      command_prefix=("taskset", "--cpu-list", str(processor)))
+        client.start()
+        client.write(0, bytes(512))
 
 
 def test_dirty_log_has_every_changed_page(cluster, gateway_path):
