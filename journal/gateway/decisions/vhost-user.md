@@ -27,7 +27,10 @@ Closing such a connection, so that QEMU would start afresh, failed: the handler 
 
 KI-84 is fixed by never letting QEMU see the end of a stopped device's connection. The keeper holds it, and the next gateway continues it, since QEMU sends the features, memory, queues and inflight region again at each start.
 Only the back end's channel is lost, so `disk reconnect` closes such a connection once the device runs. The keeper drops a running device's connection at once: if it held that too, a pause during the outage would block the monitor and then fail in the same way.
-A gateway that is killed within the few messages of a start or stop can still trigger QEMU's bug. The first test did so in one of two runs on a loaded machine, by killing it between its last reply and the record of the stop.
+A gateway that is killed within the few messages of a start or stop can still trigger QEMU's bug. The first test hung in one of two runs on a loaded machine, probably for that reason.
+
+A later hang had another cause: if the keeper replied at once, its client's constructor passed on the connection before the vhost-user server existed. Two more races were found by reading, and fixed without a test.
+A late wake-up could leave a stopped device recorded as running. And a killed gateway's vhost-user listener could outlast its NBD listener, so that the next gateway could not listen.
 
 ## Cost
 
