@@ -4,6 +4,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 ## Seen, but without a test
 
+- `DisksShareOneRateOfRetriesAndResumeTogether` [fails with some other seeds](measurements/repeated-runs-and-changed-tests.md#simulator-tests), so an unrelated change can break it. Most simulator tests have not been run with other seeds.
 - Three tests of drains failed in a run of c13bd39 whose file system of 252 GB had 23 GB free just afterwards. Each node reserves 17 GiB of such a device, so `node drain` was refused. The tests should give their nodes a capacity.
 - A [review](measurements/review-of-tls-records-and-changed-tests.md#defects) found two defects, which are fixed: `cluster reset-etcd` replaced an etcd that stalled for 2 s, and the TLS records ignored `max_fragment_length`. An etcd that stalls for 15 s is still replaced, which loses nothing.
 - `test_gateway_stores_few_requests_of_clients_that_read_no_replies` failed once with the build of 62b1054 on a loaded machine, in a run of 254 s, which suggests its timeout of 240 s. Its output was not kept. It then passed 50 times, and 250 rounds of its load did not stall.

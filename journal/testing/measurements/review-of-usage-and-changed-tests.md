@@ -3,7 +3,7 @@
 Date: 2027-01-10. Commit: a421e7b. Status: recorded.
 
 A model that wrote none of this code used the new API as a tenant, compared each changed test with its version in b2a8427, and read the diffs of the data path.
-It built nothing, so its verdicts on tests come from reading, and the repairs below have not been run.
+It built nothing, so its verdicts on tests come from reading, and it did not run the repairs below. They [have been made since](repeated-runs-and-changed-tests.md#coverage-that-is-restored).
 
 ## As a tenant
 
