@@ -26,7 +26,7 @@ Each of the last two runs of the `cluster` suite found a failure that the run be
 
 ## Simulator tests
 
-**Does a seed replay?** Each of the 1,868 tests that create a simulator ran twice on 984b148e, and printed its trace digests. Those of 48 tests differed: 28 of the API that use tokens, and the 20 of `ExportAccessTest`, which use TLS.
+**Does a seed replay?** Each of the 1,868 tests that create a simulator ran twice on 984b148e, and printed its trace digests. Those of 47 tests differed: 27 of the API that use tokens, and the 20 of `ExportAccessTest`, which use TLS.
 Both take secrets from OpenSSL, and the digest covers the bytes of messages. The former then passed with 60 other seeds, and the latter with 100.
 
 **Does a test pass with other seeds?** `VARVE_SEED_OFFSET` now changes the seed of every simulator. Only these tests, and the new ones, were run that way:
