@@ -24,6 +24,9 @@ All runs used release builds on a 32-core VM at load averages of 50 to 370. A ra
 
 Each of the last two runs of the `cluster` suite found a failure that the run before had not, so more can be expected.
 
+A further run on d0dca06f, at load averages of 300 to 520, failed 2 of 651 tests, whose nodes logged stalls of up to 2 s throughout. Both commands ended with the right error, and nothing was changed:
+a restore got no response from etcd for 10 s, and `node remove` could not read the cluster's state within 3 s. The latter does not try again, although it waits 20 s for a fold.
+
 ## Simulator tests
 
 **Does a seed replay?** Each of the 1,868 tests that create a simulator ran twice on 984b148e, and printed its trace digests. Those of 47 tests differed: 27 of the API that use tokens, and the 20 of `ExportAccessTest`, which use TLS.
