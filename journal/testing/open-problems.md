@@ -22,7 +22,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - After two removals, an added directory and a change of domains, the removal of the only dead node was twice refused for over a minute. It was not traced, and passed twice after the later fixes of that guard.
 - During an upgrade from 6a6ba3d whose nodes had lost data three times, the health alternated between `ok` and `degraded` for up to 100 s, since the older controller starts no check. Three removals and repeated losses of two nodes suffice.
 - A gateway in its own PID namespace leaks pins at its restarts. 250 connections of one process that returned at once took 81 to 105 s of its CPU time.
-- The scheduled run [misses its stall limit](measurements/stall-limit.md), and not every stall is explained. On 8f637b3 its disks stalled for up to 33 s. On 4f6be2f, at a load average of about 100, its disks stalled for up to 99 s, against 46 s on b03ec22. That was not examined.
+- The scheduled run [does not meet its stall limit reliably](measurements/stall-limit.md), and not every stall is explained. On 8f637b3 its disks stalled for up to 33 s. On 4f6be2f, at a load average of about 100, its disks stalled for up to 99 s, against 46 s on b03ec22. That was not examined.
 - With stripes, one run with two losses and damage on a third node had not finished its drain or repair after 80 s. With a scrub between its steps it passed.
 - Under continuous faults on a loaded machine, `cluster scrub` three times exceeded a script's 150 s. One scrub during a sweep restored 562 copies, presumably garbage.
 - With a node paused for 0.5 s about once a second, `test_same_upgrade_on_64_disks_stores_little_more_than_on_one` and the scrub test of `test_cluster_commands.py` fail. Neither failed without such pauses.
