@@ -37,10 +37,12 @@ The rate is in requests per second. At 1,000 the load alone takes half of those 
 | the same | 100 | 380 | **232** | 137, 98, 47 | 21,200 | ended after 3 minutes |
 
 In the last row all gateways together got 0.2 cores, and woke up to 4 s late. Nodes closed their handshakes at the timeout, which led to its restart after TLS, and six streams were fenced because the nodes' own loops stalled.
-So a restart still degrades if the nodes themselves are starved. In the first row, restoring 10,000 disks in place failed at its timeout of 80 s. Two further runs, at load averages over 300, were ended before their disks had attached.
+So a restart still degrades if the nodes themselves are starved. Restoring 2,000 disks as new ones and in place took 16 and 16 s in the first row, and 8.5 and 13 s in the second.
+In the first, 10,000 new disks took 55 s, and 10,000 in place failed at the timeout of 80 s. Two further runs, at load averages over 300, were ended before their disks had attached.
 
 ## Not done
 
+- The run with 2,000 gateways was not repeated, and the builds did not alternate, since the machine was never idle.
 - A gateway's start takes about 60 ms of CPU time, of which a fifth is the dynamic linker with 75 libraries, and a quarter OpenSSL. Loading libcurl on demand would remove 28 libraries.
 - A takeover still reads a grant and a record, and commits a record, for each disk: about 3 ms over the five members of etcd, and as much in the nodes.
 
