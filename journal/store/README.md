@@ -42,6 +42,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [What held the space under faults](measurements/space-under-faults.md) | 2027-01-09 | recorded |
+| [The steady state of 13 nodes](measurements/steady-state.md) | 2027-01-10 | recorded |
 | [Unit costs of a dense node](measurements/unit-costs.md) | 2027-01-10 | recorded |
 | [zstd in the fold, or for survivors](measurements/zstd.md) | 2027-01-10 | recorded |
 | [What stripes gain and cost](measurements/stripes-measurements.md) | 2027-01-08 | superseded |

@@ -33,6 +33,8 @@ That added 0.2 to 0.3 to a sample. Lower ratios copy more, so by themselves they
 | Frequent cycles in small stores only | That would pass the soak, and change nothing in a large cluster. |
 | A setting `low_garbage`, with 15%, 7% and 100 | At the soak's full size it had a mean of 1.32 and a peak of 1.51 in 12 minutes on the loaded machine, since its cycles took up to 20 s. The commit "Leave less garbage, and free dropped stripes at once" has it. |
 
+**The whole soak,** once at its defaults on the loaded machine, and still with 22% in packs, had a mean of 1.35 and a peak of 1.55 after its first third. One earlier sample had 1.59. Its memory criterion passed with 1.065.
+
 **What remains.** The soak still misses 1.3. Locators, metadata and the index add 0.07, history that awaits its expiry and garbage in stripes about 0.1, and narrow stripes and dead copies after the kills 0.03 to 0.1.
 Garbage that awaits the next cycle adds up to 0.15, and up to three batches of copies per node are in flight.
 
