@@ -14,6 +14,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
   Seed 437216989 stalled there for 120 s at a load average of over 100, and for 10.6 s on a quiet machine. The upgrade run of seed 453631869 passed both runs after its fix, once with 12.2 s of 15.
 - A test of the rolling upgrade from de1f7e8 [timed out](../gateway/bugs/early-gateway-waits-for-version-3.md#a-timeout-in-the-documented-order) in one of 38 runs. Three fault runs of that upgrade on starved cores stalled for 38 to 120 s.
 - One run of a model's load script printed nothing for 8 minutes around its final reads. Its logs were not kept, and the same seed then passed. A similar hang was later traced to that script's own worker pool.
+- Two of 14 guests on vhost-user [did not boot within 50 s](measurements/newcomer-and-operator-runs.md#vhost-user) under repeated gateway restarts, on starved cores. One had not booted 20 s after `stop` and `cont` either.
 - With three of five nodes full and the others down, `ENOSPC` came at once instead of after a minute, as on 6a6ba3d.
 - In the [benchmark](../bench/measurements/cost-of-the-fixes.md), the p99 of a load with 30% reads is two to four times that of 6a6ba3d, and varies widely.
 - After an upgrade from af1c1a6, two shared disks needed `--force`. In another run, quiet disks stalled for 28 to 42 s on a saturated link to nodes of af1c1a6. Neither was examined.
