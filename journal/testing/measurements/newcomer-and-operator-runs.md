@@ -56,7 +56,7 @@ The fixed build's five misses probably come from starved cores, but that is not 
 
 - Three checks exceeded the script's 12 s, which then sent `stop` and `cont`. The two others of that run took 7 and 9 s. With 25 s and less load, five of five passed in under 3 s.
 - Two guests had not left the firmware's single queue after 50 s, while scrubs and a search of all files used the same cores. One booted after `stop` and `cont`, and the other not within 20 s more.
-  With a timeout of 100 s, the next 9 all booted, under 6 to 15 restarts each.
+  With a timeout of 100 s, the next 9 all booted, under 5 to 15 restarts each.
 
 ## Collection
 
