@@ -70,6 +70,14 @@ class Sampler:
                                    self._threads.read_times()))
 
 
+def run_bench(cluster: Cluster, *arguments: object) -> Any:
+    """The load outlasts the timeout of run_varve."""
+    result = cluster.try_varve("bench", *arguments)
+    if result.returncode != 0:
+        raise RuntimeError(f"the load failed: {result.stderr}")
+    return json.loads(result.stdout)
+
+
 def destroy_node(cluster: Cluster) -> None:
     node = [node for node in cluster.get_status()["nodes"] if node["state"] == "up"][-1]
     os.kill(node["pid"], signal.SIGKILL)
@@ -185,7 +193,7 @@ def main() -> None:
         corpus = cluster.directory / "corpus"
         corpus.write_bytes(b"".join(map(Path.read_bytes, CORPUS_PATHS)))
         load = pool.submit(
-            cluster.run_varve, "bench", "--workload", "production", "--keep",
+            run_bench, cluster, "--workload", "production", "--keep",
             "--connect", ",".join(map(str, sockets)), "--disks", arguments.disks,
             "--disk-size", "100G",
             "--fill-size", f"{arguments.fill_mebibytes}M", "--queue-depth", 128,
