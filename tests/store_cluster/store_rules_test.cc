@@ -199,21 +199,28 @@ TEST(StoreRulesTest, AbsenceNeedsTwoRounds) {
     VARVE_RETURN_IF_ERROR(cluster.put(objects));
     const std::vector<NodeId> new_owners = cluster.get_non_owners(objects[0]);
     std::vector<simulator::LinkFilter> handoff_links;
+    std::vector<simulator::LinkFilter> request_links;
     for (const NodeId old_owner : cluster.get_owners(objects[0])) {
-      network.block_one_way(cluster.get_client_host(), cluster.get_store_host(old_owner));
+      request_links.push_back({&cluster.get_client_host(), &cluster.get_store_host(old_owner)});
       for (const NodeId new_owner : new_owners) {
         handoff_links.push_back(
             {&cluster.get_store_host(old_owner), &cluster.get_store_host(new_owner)});
       }
     }
+    const simulator::SimulatedNetwork::BlockId request_block = network.block(request_links);
     const simulator::SimulatedNetwork::BlockId handoff_block = network.block(handoff_links);
     cluster.set_owners(objects[0], {new_owners[0], new_owners[1], new_owners[2]});
     cluster.run_for(200ms);
     // The new owners respond before the handoff, and the old ones after it.
     const auto result = cluster.start_call(cluster.get_client().get(objects[0].hash));
     cluster.run_for(200ms);
+    // Otherwise a repeated request of the first round would find the object.
+    for (const NodeId new_owner : new_owners)
+      network.block_one_way(cluster.get_client_host(), cluster.get_store_host(new_owner));
     network.unblock(handoff_block);
     cluster.run_for(2s);
+    network.unblock(request_block);
+    cluster.run_for(1s);
     network.unblock_all();
     return cluster.run(result.wait_for_value()).status();
   });
