@@ -8,7 +8,8 @@ namespace {
 // The fault runs rely on this counter to see missing copies before any scrub.
 TEST(IncompletePartitionsTest, SweepCountsAnOwnerThatLacksAReferencedObject) {
   GcCluster cluster;
-  const Hash hash = cluster.find_first_chunk(cluster.add_full_disk(100));
+  // A block, since marking reads the pages, and a read can restore the missing copy.
+  const Hash hash = history::get_model_hash((cluster.add_full_disk(100) + 1) << 32);
   const prometheus::Counter& counter =
       get_counter("varve_gc_incomplete_partitions_total",
                   "Partitions in which a sweep found that this owner lacks a referenced object");
