@@ -70,3 +70,5 @@ The review read each hunk that removes or changes a line of a test. It did not r
 | The scheduled run allows fewer waits: 25% of a schedule instead of 31%. | Stricter. |
 
 The remaining changes follow interfaces, add cases, or turn an expected failure into an assertion.
+
+A compaction frees the reserve file of an empty store, so its first put then waited for six device requests, and `CommandOutlastsAFoldWhoseFirstPutsTimeOut` failed. Keeping the first step through a compaction failed two tests of an emptied store's size. A put that needs only that step now leaves it to the next poll.

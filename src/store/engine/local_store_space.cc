@@ -13,6 +13,11 @@ uint64_t compute_reserve_size(const SpaceReserve& reserve, uint64_t capacity_byt
   return std::min(static_cast<uint64_t>(reserve.fraction * capacity_bytes), reserve.max_bytes);
 }
 
+// Steps of a quarter of the smallest pack keep resizing rare.
+uint64_t get_reserve_file_step(const LocalStoreOptions& options) {
+  return align_up(options.min_pack_size / 4, io_alignment);
+}
+
 // Returns the sixths of the metadata reserve that a put must leave. The last two are for folds and
 // expiry, two for the compaction of stripes and one for merges, since only these free space.
 uint64_t count_reserved_sixths(ObjectClass object_class, Priority priority) {
@@ -27,8 +32,7 @@ uint64_t count_reserved_sixths(ObjectClass object_class, Priority priority) {
 uint64_t SpaceManager::get_target_reserve_file_size() const {
   const uint64_t file_bytes = std::max(table_.get_file_bytes(), expected_file_bytes_);
   const uint64_t size = std::min(file_bytes, writer_.get_target_pack_size()) * 3 / 2;
-  // Steps of a quarter of the smallest pack keep resizing rare.
-  return align_up(size, align_up(options_.min_pack_size / 4, io_alignment));
+  return align_up(size, get_reserve_file_step(options_));
 }
 
 uint64_t SpaceManager::get_expiry_part_size() const {
@@ -96,8 +100,13 @@ Task<Status> SpaceManager::prepare_put(ObjectClass object_class, Priority priori
   // Later the target grows by 3/64 of the written bytes, for which the polls are frequent enough.
   if (is_first_pack && check_admission(object_class, priority, byte_count).ok()) {
     expected_file_bytes_ = table_.get_file_bytes() + writer_.get_queued_bytes() + byte_count;
-    if (!is_reserve_file_released_ && reserve_file_size_ < get_target_reserve_file_size())
+    // The start allocates the first step. If a compaction of an empty store has freed it, a poll
+    // restores it, since a small put on a slow device must not wait for that.
+    const uint64_t target_size = get_target_reserve_file_size();
+    if (!is_reserve_file_released_ && reserve_file_size_ < target_size &&
+        target_size > get_reserve_file_step(options_)) {
       VARVE_CO_RETURN_IF_ERROR(co_await refresh());
+    }
   }
   if (count_reserved_sixths(object_class, priority) > 0 ||
       check_admission(object_class, priority, byte_count).ok()) {

@@ -28,13 +28,10 @@ class SpaceManager {
   void end_reserve_file_release() {
     is_reserve_file_released_ = false;
     expiry_allowance_bytes_.reset();
-    expected_file_bytes_ = min_expected_file_bytes;
+    expected_file_bytes_ = 0;
   }
 
  private:
-  // An empty store keeps the first step of its reserve file, so that its first put need not wait.
-  static constexpr uint64_t min_expected_file_bytes = 1;
-
   // Without the part for expiry, which counts as available.
   uint64_t get_target_reserve_file_size() const;
   uint64_t get_expiry_part_size() const;
@@ -50,8 +47,9 @@ class SpaceManager {
   const PackWriter& writer_;
   std::optional<uint64_t> reserve_file_size_;  // Unknown until the first resize.
   bool is_reserve_file_released_ = false;
-  // Of the packs, once the last prepared put is written.
-  uint64_t expected_file_bytes_ = min_expected_file_bytes;
+  // Of the packs, once the last prepared put is written. The initial value has the start allocate
+  // the first step, so that the first put does not wait for it.
+  uint64_t expected_file_bytes_ = 1;
   // What puts for expiry may still take of their part of the reserve file, once it is freed.
   std::optional<uint64_t> expiry_allowance_bytes_;
   Semaphore mutex_{1};
