@@ -212,13 +212,13 @@ TEST(StripeMarkRulesTest, ListingProvesNoAbsenceAcrossRollbacks) {
     const PartitionTable table = cluster.read_table();
     const auto inventory = cluster.start_call(
         client.locate_fragment({.priority = Priority::scrub}, table, fragment_id), &lister);
-    // The last member of the first round is the first of the second.
-    for (size_t step = 0; step < 5; ++step) {
+    // One early round precedes the listing's two. The last member of each is the first of the next.
+    for (size_t step = 0; step < 7; ++step) {
       const NodeId id = members[step % 3];
       const auto block_id = cluster.roll_back_node(id, snapshots.at(id));
       network.unblock(request_block_ids[id]);
       cluster.run_for(100ms);
-      if (step < 2) hold_requests(id);
+      if (step < 4) hold_requests(id);
       VARVE_RETURN_IF_ERROR(cluster.finish_comparison(block_id));
     }
     VARVE_RETURN_IF_ERROR(cluster.run(inventory.wait_for_value()));

@@ -11,13 +11,15 @@ namespace {
 using Breakpoint = StripeCluster::Breakpoint;
 
 // Suspends the collection of a nearly dead stripe, and lets revive_blocks put its blocks again.
-Status collect_during_revival(Breakpoint::Position position, const auto& revive_blocks) {
+Status collect_during_revival(Breakpoint::Position position, const auto& revive_blocks,
+                              ptrdiff_t live_count = 1) {
   StripeCluster cluster;
   const auto blocks = cluster.create_objects(6);
   VARVE_RETURN_IF_ERROR(cluster.put(blocks));
   const GcEpoch epoch = cluster.begin_epoch();
   const Breakpoint breakpoint{position};
-  const Future<Status> collection = cluster.start_collection(epoch, {blocks[0]}, breakpoint);
+  const Future<Status> collection =
+      cluster.start_collection(epoch, {blocks.begin(), blocks.begin() + live_count}, breakpoint);
   VARVE_RETURN_IF_ERROR(revive_blocks(cluster, blocks, epoch));
   breakpoint.may_continue.set_value(true);
   cluster.run(collection.wait_for_value()).IgnoreError();
@@ -176,7 +178,9 @@ TEST(StripeRulesTest, CollectorWhoseListIsRemovedDropsNothing) {
     return restart_all_and_put(cluster, blocks, next_epoch);
   };
   expect_rule_is_necessary("stripe.verdict_requires_its_victims", "lacks redundancy", [&] {
-    return collect_during_revival(Breakpoint::Position::after_retirement, revive_blocks);
+    // A collector that has a survivor to copy reads the epoch first, and ends before its verdict.
+    return collect_during_revival(Breakpoint::Position::after_retirement, revive_blocks,
+                                  /*live_count=*/0);
   });
 }
 

@@ -45,6 +45,14 @@ Both take secrets from OpenSSL, and the digest covers the bytes of messages. The
 Two wrong guesses cost time. A compaction before the fill made the scheduler's tests fail more often, since the space was in runs and not in packs.
 A remaining hedge was blamed on write marks. It followed from the hedges of the test's own first put, whose surplus copies a node removed 10 s later.
 
+**Failures after the last merges.** These failed with every seed that was tried, the last two only without their rules:
+
+| test | cause | fix |
+|---|---|---|
+| `CommandOutlastsAFoldWhoseFirstPutsTimeOut` | The product. A compaction freed an empty store's reserve file, and since ae8952a5 its first put waited for the allocation. | An empty store keeps the first step of that file. |
+| `ListingProvesNoAbsenceAcrossRollbacks` | The search for a fragment gained an early round, so the rollbacks had ended before the listing's last. | The rollbacks cover all three rounds. |
+| `CollectorWhoseListIsRemovedDropsNothing` | A collector now reads the epoch before it copies survivors, and so ended before its verdict. | The stripe has no survivor. |
+
 ## Coverage that is restored
 
 All seven repairs of [the previous review](review-of-usage-and-changed-tests.md#tests-that-lost-coverage) are made. The case without a reserve file failed as KI-87, and has passed since ae8952a5.
