@@ -49,7 +49,7 @@ A remaining hedge was blamed on write marks. It followed from the hedges of the 
 
 | test | cause | fix |
 |---|---|---|
-| `CommandOutlastsAFoldWhoseFirstPutsTimeOut` | The product. A compaction freed an empty store's reserve file, and since ae8952a5 its first put waited for the allocation. | An empty store keeps the first step of that file. |
+| `CommandOutlastsAFoldWhoseFirstPutsTimeOut` | The product. A compaction freed an empty store's reserve file, and since ae8952a5 its first put waited for the allocation. | A put that needs only the file's first step leaves it to the next poll. Keeping that step through a compaction was tried first, and failed two tests of an emptied store's size. |
 | `ListingProvesNoAbsenceAcrossRollbacks` | The search for a fragment gained an early round, so the rollbacks had ended before the listing's last. | The rollbacks cover all three rounds. |
 | `CollectorWhoseListIsRemovedDropsNothing` | A collector now reads the epoch before it copies survivors, and so ended before its verdict. | The stripe has no survivor. |
 
@@ -79,4 +79,15 @@ The review read each hunk that removes or changes a line of a test. It did not r
 
 The remaining changes follow interfaces, add cases, or turn an expected failure into an assertion.
 
-A compaction frees the reserve file of an empty store, so its first put then waited for six device requests, and `CommandOutlastsAFoldWhoseFirstPutsTimeOut` failed. Keeping the first step through a compaction failed two tests of an emptied store's size. A put that needs only that step now leaves it to the next poll.
+## Changes after aad86081
+
+These were judged by reading.
+
+| change | verdict |
+|---|---|
+| `AbsenceNeedsTwoRounds` also holds the client's requests to the new owners during the handoff. | As strict. The assertion is the same, and a repeated request can no longer stand in for the second round. |
+| `SweepCountsAnOwnerThatLacksAReferencedObject` drops a block instead of a page. | As strict for the counter. It no longer covers a missing page, which marking may restore first. |
+| The tests of paused guests wait until the gateway's device file shows the stop. | As strict, and they no longer assume how soon that follows. `test_stopped_device_continues_if_the_keeper_replies_at_once` still relies on a command's round trip for it. |
+| A small put of an emptied store does not wait for the reserve file. | No test changed. The state of KI-87 remains possible there until the next poll, a second later, and has no test. |
+
+The repairs of tests on this page were not reviewed by another model, except that one ran the two tests of stripes.
