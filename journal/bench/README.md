@@ -17,6 +17,8 @@ Generated by `scripts/index-journal`.
 | [What the bug fixes cost together](measurements/cost-of-the-fixes.md) | 2027-01-09 | recorded |
 | [The figures of `mixed` up to commit 63d0095](measurements/figures-of-63d0095.md) | 2027-01-10 | recorded |
 | [The figures of `mixed` at commit a62b85d](measurements/figures-of-a62b85d.md) | 2027-01-10 | recorded |
+| [The figures of commits 866da319 and aad86081](measurements/figures-of-aad86081.md) | 2027-01-10 | recorded |
+| [Vitastor and failover, on earlier builds](measurements/figures-of-earlier-builds.md) | 2027-01-10 | recorded |
 | [The figures of commit ef09c84](measurements/figures-of-ef09c84.md) | 2027-01-09 | recorded |
 | [All figures of the runs on 10 to 249 machines](measurements/fleet-details.md) | 2027-01-09 | recorded |
 | [Packets and takeovers at 249 machines](measurements/fleet-packets.md) | 2027-01-09 | recorded |

@@ -4,7 +4,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 ## The acknowledgement path
 
-- The comparison of writes with Vitastor, isolation, the hot disk, the boot storm and the stalls on one machine were measured only with three copies, on earlier builds.
 - A write costs [0.36 to 0.48](../bench/measurements/figures-of-ef09c84.md) times what it did in af1c1a6, not a third; `mixed` costs 0.7 and `database` 0.8, not half; and one hot disk has not
   reached 80,000 writes/s. [The profile](decisions/acknowledgement-path.md#the-distance-to-the-floor) is flat.
 - Sixteen disks at queue depth 32, in plaintext on tmpfs, are slower than in af1c1a6. Alternating runs of 6 s with incompressible data took 17,600, 18,200 and

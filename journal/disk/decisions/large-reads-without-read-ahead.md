@@ -1,6 +1,6 @@
 # Large reads without read-ahead into the cache
 
-Date: 2027-01-10. Commit: 8cbda575. Status: current.
+Date: 2027-01-10. Commit: f5dcd418. Status: current.
 
 **Problem.** A profile of 1 MiB reads on an overloaded machine showed cache insertions, fetch records and workers, which [the bulk path](../../store/decisions/direct-reads-and-scans.md) has none of.
 Read-ahead went through the cache in two cases: for a reader below 16 MiB/s, and when scans had reserved a quarter of `cache_size`.
