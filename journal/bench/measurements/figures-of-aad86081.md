@@ -156,3 +156,32 @@ These runs had four cores of a VM whose load average was 90 to 440.
 - **Rewinding** with 2 M entries, in the last of three passes: clone, restore `--as` and `--in-place` took 0.16, 0.19 and 0.22 s shortly after 8cbda575, and 0.16, 0.16 and 0.20 s with de1f7e8. 1,000 restores took 26 and 22 s.
 - **`aged-scan`** of both builds side by side took ten minutes, and only 866da319 gave a result: 21 ms per MiB. With de1f7e8 the script failed, since the status lacked a pid. It was not repeated, and `aged` was not started.
 - **Vitastor:** one round per system, between which the load doubled, shows only that the comparison works. A cold 4 KiB read at 16 × depth 1 took 736 µs in Varve's servers, and 169 in Vitastor's 3+2 pool.
+
+## Against Vitastor
+
+Three alternating rounds on an otherwise idle VM. Vitastor had the head of its cpp-btree submodule, and OpenSSL's AES-GCM. Every cold job read its bytes from the device.
+
+| job | system | requests/s | server µs | gateway µs | fio µs | steal, s |
+|---|---|---|---|---|---|---|
+| write-1m-16x4 | varve-ec | 487; 422; 457 | 13,429; 12,867; 12,251 | 1,794; 1,839; 1,782 | 1,024; 1,050; 993 | 13.6; 8.8; 1.84 |
+| write-1m-16x4 | vitastor-ec | 322; 355; 337 | 9,724; 9,383; 9,227 | 0; 0; 0 | 2,275; 2,542; 2,363 | 5.49; 1.28; 1.66 |
+| randread-4k-16x32 | varve-ec | 60,763; 57,269; 73,711 | 94; 103; 96.6 | 25.6; 27.9; 24.2 | 28; 30.4; 25.7 | 17.1; 17.8; 4.45 |
+| randread-4k-16x32 | vitastor-ec | 52,867; 49,731; 45,894 | 84.1; 91.3; 93.3 | 0; 0; 0 | 60.3; 66.5; 70.3 | 8.62; 8.4; 14.8 |
+| randread-4k-16x1 | varve-ec | 8,820; 10,627; 13,574 | 427; 367; 345 | 132; 112; 99.6 | 101; 84.4; 76.3 | 11.8; 9.73; 4.31 |
+| randread-4k-16x1 | vitastor-ec | 13,538; 18,675; 12,681 | 210; 185; 215 | 0; 0; 0 | 122; 99.8; 132 | 3.03; 1.06; 6.44 |
+| randread-4k-1x1 | varve-ec | 1,139; 1,132; 932 | 827; 873; 1,195 | 152; 148; 186 | 73.2; 82.6; 104 | 0.8; 1; 0.27 |
+| randread-4k-1x1 | vitastor-ec | 1,818; 2,114; 1,369 | 333; 319; 434 | 0; 0; 0 | 103; 85.9; 134 | 0.66; 0.06; 1.09 |
+| randread-64k-16x8 | varve-ec | 12,245; 14,577; 14,347 | 547; 483; 502 | 149; 128; 134 | 93; 80.2; 83.6 | 3.14; 2.19; 0.8 |
+| randread-64k-16x8 | vitastor-ec | 10,850; 12,584; 8,498 | 397; 362; 460 | 0; 0; 0 | 248; 227; 270 | 1.64; 0.24; 4.97 |
+| read-1m-16x4 | varve-ec | 1,074; 1,089; 947 | 4,362; 4,658; 4,853 | 1,379; 1,399; 1,331 | 618; 635; 620 | 2.14; 1.72; 0.67 |
+| read-1m-16x4 | vitastor-ec | 944; 808; 935 | 4,056; 4,701; 4,515 | 0; 0; 0 | 1,718; 1,973; 1,711 | 0.59; 1.2; 0.93 |
+| randrw70-4k@10000 | varve-ec | 10,072; 10,004; 10,120 | 487; 480; 513 | 91.6; 90; 95 | 93.9; 100; 89 | 14.8; 8.15; 5.18 |
+| randrw70-4k@10000 | vitastor-ec | 7,962; 8,333; 8,495 | 518; 502; 457 | 0; 0; 0 | 131; 128; 115 | 3.2; 2.61; 3.2 |
+| randwrite-4k-16x32 | varve-ec | 38,972; 43,070; 41,332 | 134; 134; 142 | 21; 19.5; 19.7 | 21.7; 20.2; 20.9 | 15.1; 6.48; 4.45 |
+| randwrite-4k-16x32 | vitastor-ec | 2,615; 2,857; 2,451 | 1,289; 1,399; 1,413 | 0; 0; 0 | 255; 197; 231 | 7.56; 0.62; 2.03 |
+| read-1m-16x4-fragmented | varve-ec | 1,042; 1,159; 1,058 | 5,349; 4,513; 5,681 | 1,596; 1,375; 1,734 | 708; 619; 781 | 0.82; 0.47; 1.38 |
+| read-1m-16x4-fragmented | vitastor-ec | 795; 787; 752 | 4,817; 5,273; 5,069 | 0; 0; 0 | 2,497; 2,464; 2,456 | 1.69; 0.17; 2.39 |
+| randwrite-4k-1x1 | varve-ec | 920; 1,459; 702 | 3,606; 2,666; 4,608 | 248; 378; 230 | 102; 67.4; 122 | 3.06; 1.94; 4.77 |
+| randwrite-4k-1x1 | vitastor-ec | 169; 270; 179 | 5,743; 4,295; 5,473 | 0; 0; 0 | 385; 298; 368 | 2.66; 0.45; 2.11 |
+| randwrite-64k-16x8 | varve-ec | 9,253; 9,570; 8,930 | 1,628; 1,615; 1,744 | 143; 135; 146 | 84.3; 83.7; 85.6 | 4.76; 2.73; 6.99 |
+| randwrite-64k-16x8 | vitastor-ec | 1,004; 1,094; 847 | 2,594; 2,650; 3,005 | 0; 0; 0 | 421; 450; 480 | 5.56; 0.92; 6.69 |
