@@ -63,8 +63,8 @@ Task<Result<admin::ChangeResponse>> apply_attachment_change(meta::NodeContext co
                                                             DiskAdminProxy disks,
                                                             admin::Change change, bool uses_grants,
                                                             meta::OperationGuard guard) {
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await context.membership.check_upgrade_is_complete("changing an attachment"));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
+      meta::ClusterVersion::v3, "changing an attachment"));
   admin::ChangeResponse response;
   if (change.has_attach()) {
     VARVE_CO_ASSIGN_OR_RETURN(

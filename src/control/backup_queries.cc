@@ -73,7 +73,8 @@ Task<Result<std::unique_ptr<history::BlockMap>>> open_block_map(DiskAdminProxy d
 
 Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
                                                    store::ObjectStore& store) {
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("a backup"));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete(meta::ClusterVersion::v3, "a backup"));
   VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog,
                             co_await disk::read_catalog(context.meta));
   VARVE_CO_ASSIGN_OR_RETURN(auto group_names,
@@ -103,7 +104,8 @@ Task<Result<admin::QueryResponse>> select_folded_cut(meta::NodeContext context,
                                                      DiskAdminProxy disks,
                                                      history::HistoryContext& history,
                                                      admin::SelectCut request) {
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("a backup"));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete(meta::ClusterVersion::v3, "a backup"));
   if (request.names().empty() || std::cmp_greater(request.names_size(), disk::max_group_size)) {
     co_return make_error(StatusCode::kInvalidArgument, "a cut has 1 to {} disks, not {}",
                          disk::max_group_size, request.names_size());

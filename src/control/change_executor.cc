@@ -153,8 +153,8 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
       VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(change.discard_disk()));
       co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk(), guard);
     case admin::Change::kDrainNode:
-      VARVE_CO_RETURN_IF_ERROR(
-          co_await context_.membership.check_upgrade_is_complete("draining a node"));
+      VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
+          meta::ClusterVersion::v3, "draining a node"));
       co_return co_await drain_node(context_, status_collector_, NodeId{change.drain_node()},
                                     guard);
     case admin::Change::kConfirmRecovery:
@@ -231,10 +231,11 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
   VARVE_CO_RETURN_IF_ERROR(
       co_await check_settings_fit_quota(context_.meta, request.name(), settings));
   if (request.clone_size_bytes() != 0)
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await context_.membership.check_upgrade_is_complete("a larger clone"));
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
+        meta::ClusterVersion::v3, "a larger clone"));
   if (request.has_label_list()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a label"));
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
+        meta::ClusterVersion::v3, "a label"));
     *disk.settings.mutable_label_list() = request.label_list();
   }
   disk.settings.set_retention_ns(settings.retention.value_or(policy_.default_retention).count());
@@ -272,11 +273,13 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
     settings.max_bytes_per_second = request.max_bytes_per_second();
   }
   if (request.has_label_change()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a label"));
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
+        meta::ClusterVersion::v3, "a label"));
     settings.labels = request.label_change();
   }
   if (request.has_is_excluded_from_backup()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete("a backup"));
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
+        meta::ClusterVersion::v3, "a backup"));
     settings.is_excluded_from_backup = request.is_excluded_from_backup();
   }
   settings.refuses_shorter_retention = request.refuses_shorter_retention();
@@ -307,9 +310,10 @@ Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
 Task<Status> ChangeExecutor::remove_node_safely(NodeId id, bool is_forced,
                                                 const meta::OperationGuard& guard) {
   // A dead node can block the upgrade, so its removal must not wait for that.
-  if (!context_.membership.is_upgrade_complete() && co_await ping_node(context_, id, 1s)) {
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await context_.membership.check_upgrade_is_complete("removing a running node"));
+  if (!context_.membership.is_upgrade_complete(meta::ClusterVersion::v3) &&
+      co_await ping_node(context_, id, 1s)) {
+    VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
+        meta::ClusterVersion::v3, "removing a running node"));
   }
   co_return co_await remove_node(
       context_, id, [=, this] { return check_removal(status_collector_, id, is_forced); }, guard);

@@ -22,8 +22,8 @@ Task<Result<gc::GcCycleRecord>> wait_for_cycle(meta::NodeContext context, uint64
 
 Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
                              ControllerLocator find_controller, admin::QueryResponse& response) {
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await context.membership.check_upgrade_is_complete("garbage collection"));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
+      meta::ClusterVersion::v3, "garbage collection"));
   VARVE_CO_ASSIGN_OR_RETURN(const gc::GcCycleRecord record,
                             co_await wait_for_cycle(context, nonce, gc::RequestKind::collection,
                                                     std::move(find_controller)));
@@ -39,7 +39,8 @@ Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
 Task<Status> erase_garbage(meta::NodeContext context, ControllerLocator find_controller,
                            std::function<Task<Status>()> run_folds,
                            admin::QueryResponse& response) {
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("erasure"));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete(meta::ClusterVersion::v3, "erasure"));
   const auto run_cycle = [&] {
     return wait_for_cycle(context, /*nonce=*/0, gc::RequestKind::collection, find_controller);
   };
@@ -54,7 +55,8 @@ Task<Status> check_references(meta::NodeContext context, uint64_t nonce,
   const auto report_error = [&](const auto& cause) {
     summary.add_node_errors(fmt::format("some references were not checked: {}", cause));
   };
-  if (const Status status = co_await context.membership.check_upgrade_is_complete("the check");
+  if (const Status status = co_await context.membership.check_upgrade_is_complete(
+          meta::ClusterVersion::v3, "the check");
       !status.ok()) {
     report_error(status);
     co_return Status();

@@ -116,8 +116,8 @@ admin::GroupMember::State get_member_state(const disk::VersionedDisk& disk) {
 
 Task<Status> apply_group_change(meta::NodeContext context, admin::ChangeGroup change,
                                 meta::OperationGuard guard) {
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await context.membership.check_upgrade_is_complete("changing a group"));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
+      meta::ClusterVersion::v3, "changing a group"));
   const std::vector<std::string> disk_names(change.disk_names().begin(), change.disk_names().end());
   switch (change.action()) {
     case admin::ChangeGroup::CREATE:

@@ -75,8 +75,8 @@ Task<Result<admin::ChangeResponse>> finish_recovery_clones(meta::MetaStore& meta
 Task<Result<admin::ChangeResponse>> accept_losses(meta::NodeContext context, DiskAdminProxy disks,
                                                   admin::AcceptLosses request,
                                                   meta::OperationGuard guard) {
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await context.membership.check_upgrade_is_complete("accepting a loss"));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
+      meta::ClusterVersion::v3, "accepting a loss"));
   const std::string suffix = request.has_suffix() ? request.suffix() : default_clone_suffix;
   VARVE_CO_RETURN_IF_ERROR(validate_name("disk" + suffix));
   std::vector<StreamId> stream_ids;
@@ -89,8 +89,8 @@ Task<Result<admin::ChangeResponse>> accept_losses(meta::NodeContext context, Dis
 Task<Result<admin::ChangeResponse>> accept_damage(meta::NodeContext context, DiskAdminProxy disks,
                                                   admin::AcceptDamage request,
                                                   meta::OperationGuard guard) {
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await context.membership.check_upgrade_is_complete("accepting damage"));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
+      meta::ClusterVersion::v3, "accepting damage"));
   admin::ChangeResponse response;
   std::string name = gc::all_disks_name;
   if (!request.is_all()) {

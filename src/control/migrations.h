@@ -30,7 +30,7 @@ struct Migration {
   std::function<Task<Status>(MigrationContext)> run;
 };
 
-// The migrations to meta::supported_cluster_version.
+// The migrations from any earlier version to meta::supported_cluster_version.
 std::vector<Migration> list_migrations();
 
 }  // namespace varve::control

@@ -106,7 +106,7 @@ Task<Result<admin::ChangeResponse>> apply_project_change(meta::NodeContext conte
                                                          DiskAdminProxy disks, admin::Change change,
                                                          meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
-      "changing a project, a token or an image"));
+      meta::ClusterVersion::v3, "changing a project, a token or an image"));
   admin::ChangeResponse response;
   if (change.has_change_project()) {
     VARVE_CO_RETURN_IF_ERROR(

@@ -74,7 +74,8 @@ Task<Result<LogRecords>> read_log_records(meta::MetaStore& meta, meta::Revision 
 Task<admin::ClusterStatus> StatusCollector::collect_status() {
   admin::ClusterStatus status = summarize_cluster(co_await observe_cluster({}));
   status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
-  if (!context_.membership.is_upgrade_complete() && !status.nodes().empty())
+  if (!context_.membership.is_upgrade_complete(meta::supported_cluster_version) &&
+      !status.nodes().empty())
     status.add_warnings(context_.membership.describe_pending_upgrade());
   const Status confirmation = co_await run_with_timeout(
       1s, meta::check_recovery_is_confirmed(context_.meta, context_.membership.get_revision()));

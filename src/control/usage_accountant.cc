@@ -289,7 +289,8 @@ Task<Result<admin::QueryResponse>> read_project_usage(meta::NodeContext context,
                                                       history::HistoryContext& history,
                                                       admin::ReadUsage request) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(request.project_name()));
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("usage"));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await context.membership.check_upgrade_is_complete(meta::ClusterVersion::v3, "usage"));
   VARVE_CO_ASSIGN_OR_RETURN(
       const Account account, co_await disk::retry_with_backoff(conflict_timeout, [&](bool) {
         return try_read_account(context, history, request.project_name(), request.after_id() == 0);

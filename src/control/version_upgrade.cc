@@ -130,8 +130,9 @@ Task<Status> try_exclude_unsupported_releases(meta::MetaStore& meta, rpc::RpcCli
 
 Task<Status> VersionUpgrade::advance_upgrade() {
   const meta::Membership& membership = context_.membership;
-  if (membership.is_upgrade_complete() || (!membership.has_version(supported_cluster_version) &&
-                                           !membership.list_nodes_that_block_upgrade().empty())) {
+  if (membership.is_upgrade_complete(supported_cluster_version) ||
+      (!membership.has_version(supported_cluster_version) &&
+       !membership.list_nodes_that_block_upgrade().empty())) {
     co_return Status();
   }
   VARVE_CO_ASSIGN_OR_RETURN(const VersionState state, co_await read_version_state(context_.meta));
@@ -197,10 +198,14 @@ Task<Status> join_cluster_version(meta::MetaStore& meta) {
 }
 
 Task<> refuse_older_peers(meta::Membership& membership, rpc::IncarnationTable& peers) {
-  constexpr uint32_t version = get_value(supported_cluster_version);
-  peers.set_versions(version, /*required_version=*/0);
-  while (!membership.has_version(supported_cluster_version)) co_await membership.wait_for_change();
-  peers.set_versions(version, version);
+  while (true) {
+    // A binary of version 2 states no version.
+    const bool is_version_stated = membership.has_version(meta::ClusterVersion::v3);
+    peers.set_versions(get_value(supported_cluster_version),
+                       is_version_stated ? get_value(membership.get_cluster_version()) : 0);
+    if (membership.has_version(supported_cluster_version)) co_return;
+    co_await membership.wait_for_change();
+  }
 }
 
 Task<Status> exclude_unsupported_releases(meta::MetaStore& meta, rpc::RpcClient& rpc, NodeId own_id,

@@ -9,11 +9,12 @@ namespace varve::control {
 // Raises the cluster version to that of this binary, once every node that is not removed supports
 // it. The version record passes through these states, from any of which a successor continues:
 //
-//   version=2 min_join_version=2                 older binaries may start
-//   version=2 min_join_version=3                 the before_switch migrations run
-//   version=3 min_join_version=3 is_migrating=1  the after_switch migrations run
-//   version=3 min_join_version=3                 the upgrade is complete
+//   version=3 min_join_version=3                 older binaries may start
+//   version=3 min_join_version=4                 the before_switch migrations run
+//   version=4 min_join_version=4 is_migrating=1  the after_switch migrations run
+//   version=4 min_join_version=4                 the upgrade is complete
 //
+// Version 2 rises to 4 in the same steps.
 // Several instances may run at once. Each rewrites the record before a phase, and so invalidates
 // the guards of the others. Thread: the control loop.
 class VersionUpgrade {
@@ -37,8 +38,8 @@ class VersionUpgrade {
 // the version of this binary. Call it before a node registers.
 Task<Status> join_cluster_version(meta::MetaStore& meta);
 
-// Runs for the life of a node. Once the cluster has this binary's version, the node exchanges no
-// request with an older process, such as one that was paused between its check and its
+// Runs for the life of a node. From version 3, the node exchanges no request with a process that
+// does not support the cluster's version, such as one that was paused between its check and its
 // registration. Without peers, that process gets no cluster time, and so neither serves a disk nor
 // is elected.
 Task<> refuse_older_peers(meta::Membership& membership, rpc::IncarnationTable& peers);

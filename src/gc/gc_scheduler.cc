@@ -38,7 +38,7 @@ Task<> GcScheduler::run_schedule() {
     const std::string known_requests = requests_.SerializeAsString();
     Duration delay = options_.usage_poll_interval;
     // The coordinator logs and records its errors, and the next iteration tries again.
-    if (context_.membership.is_upgrade_complete()) {
+    if (context_.membership.is_upgrade_complete(meta::ClusterVersion::v3)) {
       (co_await publish_space_expectation()).IgnoreError();
       if (is_transient_error(co_await run_due_cycles()))
         delay = std::min(delay, transient_retry_delay);

@@ -59,7 +59,7 @@ def test_running_clients_keep_their_fences(monkeypatch):
             for client in (running, tcp_client):
                 client.write(0, bytes([node_id]))
             qemu.write_pattern(node_id)
-        wait_until(lambda: cluster.get_status()["cluster_version"] == 3, "the version was 3")
+        wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the version was 4")
         wait_until(lambda: cluster.get_disk_info("direct")["origins"], "QEMU was recorded")
         assert_is_blocked(cluster.nodes[2].address, "fenced")
         for gateway_address in (tcp_address, address, address):
@@ -98,7 +98,7 @@ def upgrade_nodes(cluster):
         cluster.nodes[node_id].kill()
         cluster.start()
         cluster.wait_until_healthy()
-    wait_until(lambda: cluster.get_status()["cluster_version"] == 3, "the version was 3")
+    wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the version was 4")
 
 
 def has_delayed_join(cluster):

@@ -37,7 +37,7 @@ def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monk
             cluster.nodes[node_id].kill()
             cluster.start()
             cluster.wait_until_healthy()
-        wait_until(lambda: cluster.get_status()["cluster_version"] == 3, "the version was 3")
+        wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the version was 4")
         contents["b"] = write_new_disk(cluster, "b")
         restart_node_with("node-1", "second")
         for name in ("node-1", "second"):

@@ -133,7 +133,7 @@ def test_upgrade_waits_for_a_stopped_node_until_it_is_removed():
                 assert result.returncode == 1 and "until nodes [5] run" in result.stderr, command
 
             cluster.run("node", "remove", 5, "--force")
-            wait_until(lambda: cluster.get_status()["cluster_version"] == 3, "the version rose")
+            wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the version rose")
             cluster.run("cluster", "gc")
             state = read_export(status["nodes"][0]["nbd_address"], "clone")
             assert hashlib.sha256(state).hexdigest() == digests["clone"][-1]

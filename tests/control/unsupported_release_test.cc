@@ -72,7 +72,7 @@ TEST_F(UnsupportedReleaseTest, NodeWaitsForAPausedOne) {
 
 TEST_F(UnsupportedReleaseTest, StoppedOneCannotStartAgain) {
   EXPECT_OK(start_new_node());
-  EXPECT_EQ(get_version_text(), "version=2 min_join_version=3");
+  EXPECT_EQ(get_version_text(), "version=2 min_join_version=4");
 }
 
 TEST_F(UnsupportedReleaseTest, StoppedClusterOfVersion1RisesToVersion2) {
@@ -81,7 +81,7 @@ TEST_F(UnsupportedReleaseTest, StoppedClusterOfVersion1RisesToVersion2) {
   removal.mutations.push_back({meta::cluster_version_key, std::nullopt});
   cluster_.get_etcd().apply(removal);
   EXPECT_OK(start_new_node());
-  EXPECT_EQ(get_version_text(), "version=2 min_join_version=3");
+  EXPECT_EQ(get_version_text(), "version=2 min_join_version=4");
 }
 
 TEST_F(UnsupportedReleaseTest, PreviousReleaseMayStillStartEvenIfItIsPaused) {

@@ -13,11 +13,11 @@ using meta::ClusterVersion;
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-// Three running nodes of this release, in a cluster of version 2.
+// Three running nodes of this release, in a cluster of an earlier version.
 class UpgradingCluster : public SimulatedCluster {
  public:
-  UpgradingCluster() : SimulatedCluster(1, 3) {
-    set_cluster_version(ClusterVersion::v2);
+  explicit UpgradingCluster(ClusterVersion version = ClusterVersion::v2) : SimulatedCluster(1, 3) {
+    set_cluster_version(version);
     EXPECT_OK(run(start_stopped_nodes()));
   }
 
@@ -41,8 +41,9 @@ class UpgradingCluster : public SimulatedCluster {
     run_for(1s);
     return status;
   }
-  Status check_upgrade_is_complete() {
-    return run(get_node(0).call(get_membership().check_upgrade_is_complete("this action")));
+  Status check_upgrade_is_complete(ClusterVersion version = meta::supported_cluster_version) {
+    return run(
+        get_node(0).call(get_membership().check_upgrade_is_complete(version, "this action")));
   }
 };
 
@@ -56,8 +57,24 @@ TEST(VersionUpgradeTest, WaitsForEveryNodeThatIsNotRemoved) {
 
   cluster.get_node(2).update_record([](meta::NodeRecord& node) { node.set_is_removed(true); });
   ASSERT_OK(cluster.advance_upgrade(0, upgrade));
-  EXPECT_EQ(cluster.get_version_text(), "version=3 min_join_version=3");
+  EXPECT_EQ(cluster.get_version_text(), "version=4 min_join_version=4");
   EXPECT_OK(cluster.check_upgrade_is_complete());
+}
+
+TEST(VersionUpgradeTest, WorkOfVersion3ContinuesDuringTheUpgradeToVersion4) {
+  UpgradingCluster cluster(ClusterVersion::v3);
+  cluster.set_supported_version(2, 3);
+  ASSERT_OK(cluster.advance_upgrade(0, cluster.create_upgrade(0)));
+  EXPECT_OK(cluster.check_upgrade_is_complete(ClusterVersion::v3));
+  EXPECT_THAT(cluster.check_upgrade_is_complete().ToString(), HasSubstr("until nodes [3] run"));
+
+  cluster.set_supported_version(2, 4);
+  const Migration failing_migration{
+      "a", MigrationPhase::after_switch,
+      [](MigrationContext) -> Task<Status> { co_return absl::InternalError("injected"); }};
+  EXPECT_FALSE(cluster.advance_upgrade(0, cluster.create_upgrade(0, {failing_migration})).ok());
+  EXPECT_OK(cluster.check_upgrade_is_complete(ClusterVersion::v3));
+  EXPECT_THAT(cluster.check_upgrade_is_complete().ToString(), HasSubstr("its migrations"));
 }
 
 TEST(VersionUpgradeTest, WaitsForAnOlderNodeThatRegistersAfterItsCheck) {
@@ -66,9 +83,9 @@ TEST(VersionUpgradeTest, WaitsForAnOlderNodeThatRegistersAfterItsCheck) {
     VersionUpgrade& upgrade = cluster.create_upgrade(0);
     cluster.schedule_after(2s, [&] { cluster.set_supported_version(2, 2); });
     cluster.advance_upgrade(0, upgrade).IgnoreError();
-    if (cluster.get_version_text() != "version=2 min_join_version=3")
+    if (cluster.get_version_text() != "version=2 min_join_version=4")
       return absl::InternalError("the version has risen");
-    cluster.set_supported_version(2, 3);
+    cluster.set_supported_version(2, 4);
     VARVE_RETURN_IF_ERROR(cluster.advance_upgrade(0, upgrade));
     return cluster.check_upgrade_is_complete();
   });
@@ -91,18 +108,18 @@ TEST(VersionUpgradeTest, SuccessorRepeatsThePhaseOfAFailedMigration) {
   failing_name = "b";
   EXPECT_THAT(cluster.advance_upgrade(0, cluster.create_upgrade(0, migrations)).ToString(),
               HasSubstr("migration=b failed"));
-  EXPECT_FALSE(cluster.get_membership().has_version(ClusterVersion::v3));
+  EXPECT_FALSE(cluster.get_membership().has_version(ClusterVersion::v4));
 
   failing_name = "c";
   EXPECT_FALSE(cluster.advance_upgrade(1, cluster.create_upgrade(1, migrations)).ok());
-  EXPECT_TRUE(cluster.get_membership().has_version(ClusterVersion::v3));
+  EXPECT_TRUE(cluster.get_membership().has_version(ClusterVersion::v4));
   EXPECT_THAT(cluster.check_upgrade_is_complete().ToString(), HasSubstr("its migrations"));
 
   failing_name.clear();
   ASSERT_OK(cluster.advance_upgrade(2, cluster.create_upgrade(2, migrations)));
   ASSERT_OK(cluster.advance_upgrade(0, cluster.create_upgrade(0, migrations)));
   EXPECT_OK(cluster.check_upgrade_is_complete());
-  EXPECT_THAT(calls, ElementsAre("a@2", "b@2", "a@2", "b@2", "c@3", "c@3"));
+  EXPECT_THAT(calls, ElementsAre("a@2", "b@2", "a@2", "b@2", "c@4", "c@4"));
 }
 
 Task<Status> write_key_after_delay(MigrationContext context) {
@@ -138,7 +155,7 @@ TEST(VersionUpgradeTest, OneAttemptSucceedsAlthoughEtcdLosesRequests) {
   cluster.get_etcd().get_options().commit_fault_probability = 0.15;
   cluster.get_etcd().get_options().stale_read_probability = 0.3;
   EXPECT_OK(cluster.advance_upgrade(0, cluster.create_upgrade(0, list_migrations())));
-  EXPECT_EQ(cluster.get_version_text(), "version=3 min_join_version=3");
+  EXPECT_EQ(cluster.get_version_text(), "version=4 min_join_version=4");
   EXPECT_FALSE(cluster.get_etcd().get_store().get("store/last_loss_report").exists());
 }
 

@@ -237,8 +237,8 @@ class ApiServer::Pipeline {
           context.runtime.get_monotonic_time(), count_changed_disks(exchange.request),
           operations_.count_running_operations(exchange.project_id)));
     }
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await context.membership.check_upgrade_is_complete("a change through the HTTP API"));
+    VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
+        meta::ClusterVersion::v3, "a change through the HTTP API"));
     const std::string& method_name = exchange.endpoint.method.name();
     VARVE_CO_ASSIGN_OR_RETURN(
         Plan plan,

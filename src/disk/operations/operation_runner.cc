@@ -53,8 +53,8 @@ Task<Result<OperationRecord>> OperationRunner::run_operation(std::string id,
                                                              meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(id));
   VARVE_CO_RETURN_IF_ERROR(check_request(request));
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await context_.membership.check_upgrade_is_complete("an atomic restore"));
+  VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
+      meta::ClusterVersion::v3, "an atomic restore"));
   VARVE_CO_RETURN_IF_ERROR(co_await start_operation(id, std::move(request), std::move(guard)));
   co_return co_await wait_for_outcome(std::move(id));
 }

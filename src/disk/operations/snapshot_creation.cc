@@ -27,7 +27,8 @@ Status make_snapshot_conflict(const DiskRecord& disk, std::string_view name) {
 Task<Status> check_can_add_snapshot(ServerContext& context, const DiskRecord& disk,
                                     std::string name) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(name));
-  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete("a snapshot"));
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
+      meta::ClusterVersion::v3, "a snapshot"));
   if (disk.is_deleted())
     co_return make_error(StatusCode::kFailedPrecondition, "'{}' is deleted", disk.name());
   VARVE_CO_ASSIGN_OR_RETURN(const auto snapshots,

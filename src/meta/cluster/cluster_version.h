@@ -6,8 +6,8 @@
 // a version that every node supports, apart from removed ones.
 namespace varve::meta {
 
-enum class ClusterVersion : uint32_t { v1 = 1, v2 = 2, v3 = 3 };
-inline constexpr ClusterVersion supported_cluster_version = ClusterVersion::v3;
+enum class ClusterVersion : uint32_t { v1 = 1, v2 = 2, v3 = 3, v4 = 4 };
+inline constexpr ClusterVersion supported_cluster_version = ClusterVersion::v4;
 // This binary raises a cluster to this version before it joins.
 inline constexpr ClusterVersion min_running_cluster_version = ClusterVersion::v2;
 

@@ -18,12 +18,12 @@ const NodeRecord* Membership::find_node(NodeId id) const {
   return position == nodes_.end() ? nullptr : &position->second;
 }
 
-Task<Status> Membership::check_upgrade_is_complete(std::string action) {
+Task<Status> Membership::check_upgrade_is_complete(ClusterVersion version, std::string action) {
   constexpr Duration max_wait = 10s;
-  if (is_upgrade_complete_) co_return Status();
+  if (is_upgrade_complete(version)) co_return Status();
   const MonotonicTime deadline = Runtime::get_current().get_monotonic_time() + max_wait;
   VARVE_CO_RETURN_IF_ERROR(co_await refresh());
-  while (!is_upgrade_complete_) {
+  while (!is_upgrade_complete(version)) {
     const Duration remaining_wait = deadline - Runtime::get_current().get_monotonic_time();
     if (remaining_wait <= 0s || !list_nodes_that_block_upgrade().empty()) {
       co_return make_error(StatusCode::kFailedPrecondition, "{} is not possible yet: {}", action,
@@ -60,7 +60,7 @@ void Membership::replace_nodes(const std::vector<KeyValue>& entries) {
     if (entry.key == cluster_version_key) {
       const VersionRecord record = parse_version_record(entry).value_or(VersionRecord());
       cluster_version_ = std::max(cluster_version_, record.version);
-      is_upgrade_complete_ |= record.is_upgrade_complete();
+      if (!record.is_migrating) migrated_version_ = std::max(migrated_version_, record.version);
       continue;
     }
     Result<NodeRecord> record = parse_message<NodeRecord>(to_bytes(entry.value));

@@ -38,11 +38,12 @@ class Membership {
   // Whether this node may write the formats and send the messages of version. It must accept them
   // even before.
   bool has_version(ClusterVersion version) const { return cluster_version_ >= version; }
-  // True once the cluster has the version of this binary, and all migrations have succeeded.
-  bool is_upgrade_complete() const { return is_upgrade_complete_; }
-  // Unless is_upgrade_complete, returns kFailedPrecondition with action, such as "draining a node",
-  // and the cause. If no node blocks the upgrade, it first waits for a few seconds.
-  Task<Status> check_upgrade_is_complete(std::string action);
+  // True once the cluster has had at least version, with all of its migrations done. Pass the
+  // lowest version that the work needs, so that the upgrade to a later one does not interrupt it.
+  bool is_upgrade_complete(ClusterVersion version) const { return migrated_version_ >= version; }
+  // Unless is_upgrade_complete(version), returns kFailedPrecondition with action, such as "draining
+  // a node", and the cause. If no node blocks the upgrade, it first waits for a few seconds.
+  Task<Status> check_upgrade_is_complete(ClusterVersion version, std::string action);
   std::vector<NodeId> list_nodes_that_block_upgrade() const;
   // Says what the upgrade waits for. Precondition: it is not complete.
   std::string describe_pending_upgrade() const;
@@ -54,7 +55,7 @@ class Membership {
 
   std::map<NodeId, NodeRecord> nodes_;
   ClusterVersion cluster_version_ = min_running_cluster_version;
-  bool is_upgrade_complete_ = false;
+  ClusterVersion migrated_version_ = min_running_cluster_version;
   PrefixWatcher watcher_;
 };
 
