@@ -23,8 +23,9 @@ struct ClientRequest {
 // the RequestForwarder. Thread: the event loop of the gateway.
 class FrontEnd {
  public:
-  // The contiguous bytes of a pending write's payload from offset on, at least one. They are valid
-  // until the calling task suspends.
+  // The contiguous bytes of a pending write's payload from offset on. They are valid until the
+  // calling task suspends. If there are none, the payload is unreadable, and the front end is
+  // closing.
   virtual ByteSpan get_payload(uint64_t number, uint32_t offset) = 0;
   // Returns the ranges that take the data of a read, none of which is empty. They are valid until
   // complete_request for that read, or cancel_read_reply, which precede the next call.

@@ -173,6 +173,10 @@ bool RequestForwarder::write_output(nbd::FrameQueue& frame, size_t max_size) {
       const ClientRequest& write = writes_[sent_write_count_].request;
       const ByteSpan rest =
           front_end_->get_payload(write.number, write.length - unsent_payload_size_);
+      if (rest.empty()) {
+        abandon_connection();
+        break;
+      }
       const ByteSpan piece = rest.first(std::min(rest.size(), free_size));
       frame.append_borrowed(piece);
       unsent_payload_size_ -= piece.size();

@@ -15,6 +15,7 @@ namespace {
 using vhost::BlockCommand;
 
 constexpr Duration open_timeout = 60s;
+constexpr Duration size_timeout = 5s;
 constexpr Duration open_retry_delay = 1s;
 
 nbd::NbdCommand get_nbd_command(BlockCommand command) {
@@ -68,6 +69,7 @@ Task<Status> VhostFrontEnd::run(vhost::Device::StateHandler record_state) {
   nbd::FirstResult reason;
   reason.spawn(device_.run(std::move(record_state)));
   reason.spawn(wait_for_hangup());
+  reason.spawn(memory_error_.wait_for_value());
   co_return co_await reason.wait_for_status();
 }
 
@@ -83,11 +85,13 @@ bool VhostFrontEnd::is_client_connected() const {
 }
 
 Future<Status> VhostFrontEnd::refresh_size() {
+  device_.forget_announced_size();
   if (device_.can_announce_size())
     return attachment_ != nullptr ? attachment_->replace_connection()
                                   : exports::make_ready_future();
   if (is_resumed_ && device_.get_requests().has_started_queues()) {
     // The channel ended with the earlier gateway, and only a new connection has another.
+    is_reconnecting_ = true;
     socket_->shutdown();
     return exports::make_ready_future();
   }
@@ -124,6 +128,12 @@ void VhostFrontEnd::start_opening_disk() {
       is_own ? Status() : absl::PermissionDeniedError("the guest has used another attachment"));
   if (is_own) services_.origins.track_kept_session(*attachment, /*is_named=*/true);
   use_session(std::move(attachment));
+}
+
+Task<> VhostFrontEnd::fetch_disk_size() {
+  if (attachment_ == nullptr) co_return;
+  (co_await run_with_timeout(size_timeout, attachment_->replace_connection().wait_for_value()))
+      .IgnoreError();
 }
 
 Task<Status> VhostFrontEnd::open_session() {
@@ -175,7 +185,7 @@ void VhostFrontEnd::use_session(std::unique_ptr<GatewayAttachment> attachment) {
 void VhostFrontEnd::close_disk() {
   session_tasks_.cancel_all();
   if (attachment_ == nullptr) return;
-  const bool may_be_resumed = device_.get_requests().has_inflight_requests();
+  const bool may_be_resumed = is_reconnecting_ || device_.get_requests().has_inflight_requests();
   attachment_->set_suspended(may_be_resumed);
   attachment_->get_forwarder().remove_front_end();
   if (!may_be_resumed) vhost::store_in_order(get_record().session_id, 0);
@@ -202,13 +212,22 @@ void VhostFrontEnd::submit_request(uint64_t number, const vhost::BlockRequest& r
        .is_replayed = is_replayed});
 }
 
+// The hypervisor reconnects, and the requests are repeated with a new mapping.
+void VhostFrontEnd::report_memory_fault() {
+  memory_error_.set_value(
+      absl::ResourceExhaustedError("the file of the guest's memory cannot provide a page; its file "
+                                   "system is full, or it has been truncated"));
+}
+
 ByteSpan VhostFrontEnd::get_payload(uint64_t number, uint32_t offset) {
-  return device_.get_requests().get_request(number).get_payload(offset);
+  return device_.get_requests().get_payload(number, offset);
 }
 
 std::span<const MutableByteSpan> VhostFrontEnd::begin_read_reply(uint64_t number) {
   read_destinations_.clear();
-  device_.get_requests().get_request(number).list_read_destinations(read_destinations_);
+  // Each page that faults takes a mapping, of which a process has few.
+  if (!device_.get_requests().has_memory_fault())
+    device_.get_requests().get_request(number).list_read_destinations(read_destinations_);
   return read_destinations_;
 }
 

@@ -44,9 +44,11 @@ class VhostFrontEnd final : private FrontEnd, private vhost::Disk {
 
   Task<Status> open_disk() override;
   void start_opening_disk() override;
+  Task<> fetch_disk_size() override;
   void close_disk() override;
   void submit_request(uint64_t number, const vhost::BlockRequest& request,
                       bool is_replayed) override;
+  void report_memory_fault() override;
 
   ByteSpan get_payload(uint64_t number, uint32_t offset) override;
   std::span<const MutableByteSpan> begin_read_reply(uint64_t number) override;
@@ -67,6 +69,9 @@ class VhostFrontEnd final : private FrontEnd, private vhost::Disk {
   nbd::FlushHistory flushes_;
   std::vector<MutableByteSpan> read_destinations_;
   StatusCode last_error_code_ = StatusCode::kOk;
+  // This process has closed the connection of a running guest, so the hypervisor will return.
+  bool is_reconnecting_ = false;
+  Future<Status> memory_error_;
   Condition has_session_;
   TaskGroup session_tasks_;
 };

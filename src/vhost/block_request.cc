@@ -9,7 +9,9 @@ namespace {
 constexpr uint64_t sector_size = 512;
 // With the header and the status, a request fits QEMU's default queue of 128 descriptors.
 constexpr uint32_t max_segment_count = 126;
-constexpr uint32_t max_segment_size = 256 * kibibyte;
+// SeaBIOS 1.16.0 truncates the product of both to 16 bits, which must not give zero.
+constexpr uint32_t max_segment_size = 260 * kibibyte;
+static_assert(uint16_t(max_segment_count * max_segment_size) >= block_size);
 static_assert(max_segment_count * max_segment_size <= max_payload_size);
 constexpr uint64_t max_zeroed_size = gibibyte;
 

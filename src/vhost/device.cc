@@ -12,12 +12,14 @@
 namespace varve::vhost {
 namespace {
 
+// QEMU offers it to a legacy driver without asking the back end.
+constexpr uint64_t feature_any_layout = uint64_t{1} << VIRTIO_F_ANY_LAYOUT;
 constexpr uint64_t feature_indirect_descriptors = uint64_t{1} << 28;
 constexpr uint64_t feature_event_indexes = uint64_t{1} << 29;
 constexpr uint64_t feature_version_1 = uint64_t{1} << VIRTIO_F_VERSION_1;
-constexpr uint64_t transport_features = feature_log_all | feature_indirect_descriptors |
-                                        feature_event_indexes | feature_protocol_features |
-                                        feature_version_1;
+constexpr uint64_t transport_features = feature_log_all | feature_any_layout |
+                                        feature_indirect_descriptors | feature_event_indexes |
+                                        feature_protocol_features | feature_version_1;
 constexpr uint64_t offered_protocol_features =
     protocol_feature_multiple_queues | protocol_feature_log_file |
     protocol_feature_acknowledgements | protocol_feature_back_end_channel |
@@ -100,6 +102,10 @@ Task<Device::Response> Device::handle_message(Message message) {
     co_return co_await stop_queue(std::move(message));
   if (message.header.type == MessageType::get_config)
     co_return co_await get_config(std::move(message));
+  if (message.header.type == MessageType::set_queue_enabled)
+    co_return co_await set_queue_enabled(std::move(message));
+  if (message.header.type == MessageType::set_log_base)
+    co_return co_await set_log_base(std::move(message));
   co_return handle_immediate_message(message);
 }
 
@@ -125,11 +131,8 @@ Device::Response Device::handle_immediate_message(const Message& message) {
     }
     case MessageType::set_memory_table:
       return omit_reply(set_memory_table(message));
-    case MessageType::set_log_base:
-      return set_log_base(message);
     case MessageType::set_queue_size:
-    case MessageType::set_queue_enabled:
-      return omit_reply(set_queue_value(message));
+      return omit_reply(set_queue_size(message));
     case MessageType::set_queue_addresses:
       return omit_reply(set_queue_addresses(message));
     case MessageType::set_queue_kick:
@@ -175,20 +178,25 @@ Status Device::set_memory_table(const Message& message) {
   }
   auto memory = std::make_shared<GuestMemory>();
   for (const SharedDescriptor& file : message.descriptors)
-    VARVE_RETURN_IF_ERROR(memory->add_region(reader.read<RegionDescription>(), *file));
+    VARVE_RETURN_IF_ERROR(memory->add_region(reader.read<RegionDescription>(), *file, *memory_));
   memory_ = std::move(memory);
   for (const auto& [index, queue] : queues_)
     VARVE_RETURN_IF_ERROR(requests_->remap_queue(memory_, queue.addresses));
   return {};
 }
 
-Device::Response Device::set_log_base(const Message& message) {
-  VARVE_ASSIGN_OR_RETURN(const auto range, parse_payload<FileRange>(message));
-  if (message.descriptors.size() != 1) return make_message_error(message);
-  VARVE_ASSIGN_OR_RETURN(FileMapping bitmap, FileMapping::create(*message.descriptors[0], range));
+Task<Device::Response> Device::set_log_base(Message message) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto range, parse_payload<FileRange>(message));
+  if (message.descriptors.size() != 1) co_return make_message_error(message);
+  VARVE_CO_ASSIGN_OR_RETURN(FileMapping bitmap,
+                            FileMapping::create(*message.descriptors[0], range));
   log_.set_bitmap(std::move(bitmap));
   requests_->check_queues();
-  return Reply{serialize_payload(uint64_t{0})};
+  // A migration begins. Its destination reads the present size, and QEMU 7.2 then ignores an
+  // announcement of that size, so the guest must learn it here.
+  if (can_announce_size() && (features_ & feature_log_all) == 0) co_await disk_.fetch_disk_size();
+  // The reply has no specified payload, but Cloud Hypervisor awaits one of this size.
+  co_return Reply{serialize_payload(range)};
 }
 
 Result<Device::QueueSettings*> Device::find_queue(uint32_t index) {
@@ -200,16 +208,21 @@ Result<Device::QueueSettings*> Device::find_queue(uint32_t index) {
   return &queues_[index];
 }
 
-Status Device::set_queue_value(const Message& message) {
+Status Device::set_queue_size(const Message& message) {
   VARVE_ASSIGN_OR_RETURN(const auto setting, parse_payload<QueueValue>(message));
   VARVE_ASSIGN_OR_RETURN(QueueSettings* const queue, find_queue(setting.index));
-  if (message.header.type == MessageType::set_queue_size) {
-    queue->size = setting.value;
-  } else {
-    queue->is_enabled = setting.value != 0;
-    requests_->set_enabled(setting.index, queue->is_enabled);
-  }
+  queue->size = setting.value;
   return {};
+}
+
+// Cloud Hypervisor saves the guest's memory once it has disabled the queues.
+Task<Device::Response> Device::set_queue_enabled(Message message) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto setting, parse_payload<QueueValue>(message));
+  VARVE_CO_ASSIGN_OR_RETURN(QueueSettings* const queue, find_queue(setting.index));
+  queue->is_enabled = setting.value != 0;
+  requests_->set_enabled(setting.index, queue->is_enabled);
+  if (!queue->is_enabled) co_await requests_->drain_queue(setting.index);
+  co_return std::nullopt;
 }
 
 Status Device::set_queue_addresses(const Message& message) {
@@ -320,6 +333,10 @@ void Device::set_disk_size(uint64_t size_bytes) {
   disk_size_bytes_ = size_bytes;
   requests_->set_disk_size(size_bytes);
   announce_size();
+}
+
+void Device::forget_announced_size() {
+  store_in_order(region_.get_contents().announced_size_bytes, 0);
 }
 
 // A device without a started queue may not send. The hypervisor responds with get_config.

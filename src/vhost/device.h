@@ -12,6 +12,8 @@ class Disk : public RequestHandler {
   virtual Task<Status> open_disk() = 0;
   // For a queue. It does not wait, since that would block the hypervisor.
   virtual void start_opening_disk() = 0;
+  // Calls Device::set_disk_size with the present size, unless the owner takes long to respond.
+  virtual Task<> fetch_disk_size() = 0;
   // The inflight region of an earlier connection is about to replace the present one, which has had
   // no request. The disk is then opened again.
   virtual void close_disk() = 0;
@@ -40,6 +42,9 @@ class Device {
   bool can_announce_size() const { return back_end_channel_ != nullptr; }
   // Tells the guest if the disk has grown.
   void set_disk_size(uint64_t size_bytes);
+  // The next set_disk_size tells the guest in any case. A migration's destination reads a size that
+  // its guest has never seen.
+  void forget_announced_size();
 
  private:
   struct Reply {
@@ -60,8 +65,9 @@ class Device {
   Response handle_immediate_message(const Message& message);
   Status set_features(uint64_t features);
   Status set_memory_table(const Message& message);
-  Response set_log_base(const Message& message);
-  Status set_queue_value(const Message& message);
+  Task<Response> set_log_base(Message message);
+  Status set_queue_size(const Message& message);
+  Task<Response> set_queue_enabled(Message message);
   Status set_queue_addresses(const Message& message);
   Status set_queue_event(const Message& message);
   Status start_queue(uint32_t index);

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/stat.h>
 
 #include "runtime/uring_queue.h"
 
@@ -11,12 +10,6 @@ namespace {
 
 constexpr uint64_t format_version = 0x5641'5256'0000'0001;  // Another back end's region differs.
 constexpr FileRange contents_range{.size = sizeof(InflightRegion::Contents)};
-
-std::pair<dev_t, ino_t> get_file_identity(const FileDescriptor& file) {
-  struct stat attributes{};
-  ::fstat(file.get_number(), &attributes);
-  return {attributes.st_dev, attributes.st_ino};
-}
 
 }  // namespace
 

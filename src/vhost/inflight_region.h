@@ -8,7 +8,8 @@ namespace varve::vhost {
 
 // The requests that have been taken from one queue and are not complete.
 struct InflightQueue {
-  // That of a write that was refused, and gets a new number when it is retried.
+  // That of a request that was refused or taken on another host. It gets a new number when it is
+  // submitted.
   static constexpr uint64_t no_number = UINT64_MAX;
 
   // Zero, or the request that is being completed: 1 << 32 | the used ring's next index << 16 |

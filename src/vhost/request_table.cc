@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "base/units.h"
 
 namespace varve::vhost {
 
@@ -66,17 +67,23 @@ void RequestTable::kick_queue(Queue& queue) {
   has_work_.notify_all();
 }
 
+Task<> RequestTable::drain_queue(uint32_t queue_index) {
+  if (!is_started(queue_index) || !unrecovered_queue_indexes_.empty() || !log_.is_ready())
+    co_return;
+  const Virtqueue& rings = queues_.at(queue_index).rings;
+  while (rings.get_inflight_count() > 0) co_await has_completed_.wait();
+}
+
 Task<Result<std::optional<uint16_t>>> RequestTable::stop_queue(uint32_t queue_index) {
   if (!is_started(queue_index)) co_return std::nullopt;
   Queue& queue = queues_.at(queue_index);
   queue.is_enabled = false;
-  if (queue.rings.get_inflight_count() > 0 &&
-      (!unrecovered_queue_indexes_.empty() || !log_.is_ready())) {
+  co_await drain_queue(queue_index);
+  if (queue.rings.get_inflight_count() > 0) {
     co_return make_error(StatusCode::kFailedPrecondition,
                          "queue_index={} has requests, and the device has not finished starting",
                          queue_index);
   }
-  while (queue.rings.get_inflight_count() > 0) co_await has_completed_.wait();
   send_interrupts();
   std::erase(kicked_queues_, &queue);
   co_return queues_.extract(queue_index).mapped().rings.get_next_available_index();
@@ -88,15 +95,31 @@ void RequestTable::set_disk_size(uint64_t size_bytes) {
 }
 
 bool RequestTable::has_inflight_requests() const {
-  return !unrecovered_queue_indexes_.empty() || !resubmissions_.empty() ||
+  return has_memory_fault_ || !unrecovered_queue_indexes_.empty() || !resubmissions_.empty() ||
          !postponed_requests_.empty() || !pending_.empty();
 }
 
 bool RequestTable::can_submit() const {
-  return disk_size_bytes_ && log_.is_ready() && pending_.size() < max_pending_count &&
+  return disk_size_bytes_ && !has_memory_fault_ && log_.is_ready() &&
+         pending_.size() < max_pending_count &&
          (unrecovered_queue_indexes_.empty() ||
           !is_rule_enforced("vhost.replay_waits_for_all_queues")) &&
          (!resubmissions_.empty() || !kicked_queues_.empty());
+}
+
+bool RequestTable::check_memory(const GuestMemory& memory) {
+  if (memory.has_fault() && !std::exchange(has_memory_fault_, true)) handler_.report_memory_fault();
+  return !has_memory_fault_;
+}
+
+// A piece is probed again if its frame has no space for all of it, so it is short.
+ByteSpan RequestTable::get_payload(uint64_t number, uint32_t offset) {
+  constexpr size_t max_size = 64 * kibibyte;
+  const BlockRequest& request = get_request(number);
+  const ByteSpan rest = request.get_payload(offset);
+  const ByteSpan piece = rest.first(std::min(rest.size(), max_size));
+  request.chain.memory->probe_range(piece);
+  return check_memory(*request.chain.memory) ? piece : ByteSpan();
 }
 
 void RequestTable::fail_queue(Queue& queue, const Status& status) {
@@ -130,6 +153,7 @@ void RequestTable::resubmit_request() {
   auto [number, source] = std::pair(*resubmissions_.begin());
   resubmissions_.erase(resubmissions_.begin());
   Result<BlockRequest> request = read_request(source);
+  if (!check_memory(source.queue->rings.get_memory())) return;
   if (!request.ok()) {
     fail_queue(*source.queue, request.status());
     return complete_head(source, 0);
@@ -146,10 +170,12 @@ void RequestTable::submit_new_request() {
   queue.is_kicked = false;
   if (!queue.is_enabled || queue.has_failed) return;
   const Result<std::optional<uint16_t>> head = queue.rings.peek_head();
+  if (!check_memory(queue.rings.get_memory())) return;
   if (!head.ok()) return fail_queue(queue, head.status());
   if (!*head) return;
   const TakenRequest source{&queue, **head};
   Result<BlockRequest> request = read_request(source);
+  if (!check_memory(queue.rings.get_memory())) return;
   if (!request.ok()) return fail_queue(queue, request.status());
   const uint64_t number = allocate_number();
   queue.rings.take_head(source.head, number);
@@ -159,7 +185,12 @@ void RequestTable::submit_new_request() {
 
 void RequestTable::complete_request(uint64_t number, uint8_t status) {
   const auto entry = pending_.extract(number);
-  complete_head(entry.mapped().source, entry.mapped().request.write_status(status, log_));
+  const auto& [source, request] = entry.mapped();
+  const uint32_t written_size = request.write_status(status, log_);
+  if (check_memory(*request.chain.memory)) return complete_head(source, written_size);
+  // See postpone_request.
+  if (status != VIRTIO_BLK_S_OK)
+    source.queue->rings.set_number(source.head, InflightQueue::no_number);
 }
 
 void RequestTable::complete_head(TakenRequest source, uint32_t written_size) {
@@ -191,6 +222,8 @@ void RequestTable::send_interrupts() {
   for (Queue* queue : completed_queues_) {
     queue->has_completions = false;
     if (queue->rings.take_interrupt()) queue->options.interrupt_guest();
+    // See UsedRing::publish_head.
+    if (!queue->options.has_event_indexes) kick_queue(*queue);
   }
   completed_queues_.clear();
 }

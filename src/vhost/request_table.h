@@ -18,6 +18,9 @@ class RequestHandler {
   // Numbers increase from call to call. A request keeps its number when a later process finds it
   // incomplete, and is then replayed. The call may complete the request, which invalidates it.
   virtual void submit_request(uint64_t number, const BlockRequest& request, bool is_replayed) = 0;
+  // The guest's memory has had a fault. The table submits and completes nothing more, and leaves
+  // its requests to a later connection.
+  virtual void report_memory_fault() = 0;
 
  protected:
   ~RequestHandler() = default;
@@ -50,6 +53,9 @@ class RequestTable {
   Status remap_queue(std::shared_ptr<const GuestMemory> memory, const QueueAddresses& addresses);
   void set_enabled(uint32_t queue_index, bool is_enabled);
   void handle_kick(uint32_t queue_index);
+  // Waits for the requests of a queue that is disabled, unless the device has not finished
+  // starting.
+  Task<> drain_queue(uint32_t queue_index);
   // Waits for the queue's requests, and returns the next index of its available ring.
   Task<Result<std::optional<uint16_t>>> stop_queue(uint32_t queue_index);
 
@@ -63,6 +69,9 @@ class RequestTable {
   // These need the number of a pending request, and do not call the handler. The result is valid
   // until the next request is submitted or ends.
   const BlockRequest& get_request(uint64_t number) const { return pending_.at(number).request; }
+  // Like BlockRequest::get_payload, but the bytes are readable. Empty after a memory fault.
+  ByteSpan get_payload(uint64_t number, uint32_t offset);
+  bool has_memory_fault() const { return has_memory_fault_; }
   // status is a VIRTIO_BLK_S_ value.
   void complete_request(uint64_t number, uint8_t status);
   // Submits the request again after retry_delay, with a new number.
@@ -91,6 +100,8 @@ class RequestTable {
   };
 
   bool can_submit() const;
+  // Returns false if this or an earlier check has found a fault.
+  bool check_memory(const GuestMemory& memory);
   void kick_queue(Queue& queue);
   void fail_queue(Queue& queue, const Status& status);
   uint64_t allocate_number();
@@ -107,6 +118,7 @@ class RequestTable {
   const DirtyLog& log_;
   RequestHandler& handler_;
   std::optional<uint64_t> disk_size_bytes_;
+  bool has_memory_fault_ = false;
   std::map<uint32_t, Queue> queues_;
   // The queues that are not started, and in which a former process has left requests. The handler
   // must get those before any with a higher number.

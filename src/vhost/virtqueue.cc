@@ -17,10 +17,6 @@ struct Descriptor {
   uint16_t flags = 0;
   uint16_t next = 0;
 };
-struct UsedElement {
-  uint32_t head = 0;
-  uint32_t written_size = 0;
-};
 constexpr uint16_t no_interrupt_flag = 1;
 constexpr uint64_t completion_flag = uint64_t{1} << 32;
 
@@ -77,11 +73,20 @@ void GuestBuffer::write_bytes(uint64_t offset, ByteSpan source) const {
   }
 }
 
+Virtqueue::Virtqueue(uint32_t size, bool has_event_indexes, InflightQueue& inflight,
+                     const DirtyLog& log)
+    : size_(size),
+      has_event_indexes_(has_event_indexes),
+      inflight_(inflight),
+      log_(log),
+      used_ring_(size, [this] { record_used_ring_change(); }) {}
+
 Status Virtqueue::map_rings(std::shared_ptr<const GuestMemory> memory,
                             const QueueAddresses& addresses) {
-  const auto find_ring = [&](uint64_t address, uint64_t size) {
+  const auto find_ring = [&](uint64_t address, uint64_t size,
+                             size_t alignment = alignof(uint16_t)) {
     const MutableByteSpan bytes = memory->find_hypervisor_range(address, size);
-    const bool is_aligned = reinterpret_cast<uintptr_t>(bytes.data()) % alignof(uint16_t) == 0;
+    const bool is_aligned = reinterpret_cast<uintptr_t>(bytes.data()) % alignment == 0;
     return bytes.size() == size && is_aligned ? bytes.data() : nullptr;
   };
   const size_t table_size = size_ * sizeof(Descriptor);
@@ -89,7 +94,9 @@ Status Virtqueue::map_rings(std::shared_ptr<const GuestMemory> memory,
   const std::byte* descriptors = find_ring(addresses.descriptors, table_size);
   std::byte* available_ring =
       find_ring(addresses.available_ring, fixed_size + size_ * sizeof(uint16_t));
-  std::byte* used_ring = find_ring(addresses.used_ring, fixed_size + size_ * sizeof(UsedElement));
+  std::byte* used_ring =
+      find_ring(addresses.used_ring, UsedRing::get_size_bytes(size_, has_event_indexes_),
+                UsedRing::alignment);
   if (descriptors == nullptr || available_ring == nullptr || used_ring == nullptr) {
     return make_ring_error(
         "a ring of queue_index={} is misaligned or not in shared memory; the VM needs a memory "
@@ -100,23 +107,28 @@ Status Virtqueue::map_rings(std::shared_ptr<const GuestMemory> memory,
   addresses_ = addresses;
   descriptors_ = {descriptors, table_size};
   available_ring_ = available_ring;
-  used_ring_ = used_ring;
+  used_ring_.set_address(used_ring);
   return {};
 }
 
 std::vector<uint16_t> Virtqueue::recover_state() {
-  next_used_index_ = interrupted_index_ = get_field(used_ring_ + index_offset).load();
+  used_ring_.recover_state();
+  interrupted_index_ = used_ring_.get_index();
   const uint64_t completion = inflight_.completion;
-  if (completion != 0 && uint16_t(completion >> 16) == next_used_index_ &&
+  if (completion != 0 && uint16_t(completion >> 16) == used_ring_.get_index() &&
       is_rule_enforced("vhost.recovery_finishes_completion")) {
     store_in_order(inflight_.numbers[completion % max_queue_size], 0);
   }
   store_in_order(inflight_.completion, 0);
   std::vector<uint16_t> heads;
   for (uint32_t head = 0; head < size_; ++head) {
-    if (inflight_.numbers[head] != 0) heads.push_back(head);
+    if (!used_ring_.is_pending(head)) {
+      if (inflight_.numbers[head] == 0) continue;
+      used_ring_.add_head(head);  // A gateway of cluster version 3 has taken it.
+    }
+    if (inflight_.numbers[head] == 0) set_number(head, InflightQueue::no_number);
+    heads.push_back(head);
   }
-  next_available_index_ = next_used_index_ + heads.size();
   return heads;
 }
 
@@ -124,39 +136,36 @@ uint16_t Virtqueue::load_available_field(size_t offset) const {
   return get_field(available_ring_ + offset).load(std::memory_order_acquire);
 }
 
-void Virtqueue::store_used_field(size_t offset, uint16_t value) {
-  get_field(used_ring_ + offset).store(value, std::memory_order_release);
-  record_used_ring_change(offset, sizeof(value));
-}
-
-void Virtqueue::record_used_ring_change(size_t offset, size_t size) const {
+void Virtqueue::record_used_ring_change() const {
   if ((addresses_.flags & QueueAddresses::log_flag) != 0)
-    log_.record_change(addresses_.logged_used_ring + offset, size);
+    log_.record_change(addresses_.logged_used_ring,
+                       UsedRing::get_size_bytes(size_, has_event_indexes_));
 }
 
 Result<std::optional<uint16_t>> Virtqueue::peek_head() {
+  const uint16_t next_index = get_next_available_index();
   uint16_t end_index = load_available_field(index_offset);
-  if (end_index == next_available_index_ && has_event_indexes_) {
-    store_used_field(elements_offset + size_ * sizeof(UsedElement), next_available_index_);
+  if (end_index == next_index && has_event_indexes_) {
+    used_ring_.store_event_index(next_index);
     // The guest may have added a request before it saw that store.
     std::atomic_thread_fence(std::memory_order_seq_cst);
     end_index = load_available_field(index_offset);
   }
-  if (end_index == next_available_index_) return std::nullopt;
-  if (uint16_t(end_index - next_available_index_) > size_) {
+  if (end_index == next_index) return std::nullopt;
+  if (uint16_t(end_index - next_index) > size_) {
     return make_ring_error("available_index={} is more than size={} past next_index={}", end_index,
-                           size_, next_available_index_);
+                           size_, next_index);
   }
   const uint16_t head =
-      load_available_field(elements_offset + next_available_index_ % size_ * sizeof(uint16_t));
-  if (head >= size_ || inflight_.numbers[head] != 0)
+      load_available_field(elements_offset + next_index % size_ * sizeof(uint16_t));
+  if (head >= size_ || used_ring_.is_pending(head))
     return make_ring_error("head={} is in use, or not below size={}", head, size_);
   return head;
 }
 
 void Virtqueue::take_head(uint16_t head, uint64_t number) {
+  used_ring_.add_head(head);
   set_number(head, number);
-  ++next_available_index_;
 }
 
 void Virtqueue::set_number(uint16_t head, uint64_t number) {
@@ -200,23 +209,21 @@ Result<DescriptorChain> Virtqueue::read_chain(uint16_t head) const {
 // The store of the index completes the request. If the process is killed after it, recover_state
 // frees the number.
 void Virtqueue::complete_head(uint16_t head, uint32_t written_size) {
-  const size_t offset = elements_offset + next_used_index_ % size_ * sizeof(UsedElement);
-  copy_bytes(get_object_bytes(UsedElement{head, written_size}), used_ring_ + offset);
-  record_used_ring_change(offset, sizeof(UsedElement));
-  ++next_used_index_;
-  store_in_order(inflight_.completion, completion_flag | uint64_t{next_used_index_} << 16 | head);
-  store_used_field(index_offset, next_used_index_);
+  const uint16_t next_index = used_ring_.get_index() + 1;
+  store_in_order(inflight_.completion, completion_flag | uint64_t{next_index} << 16 | head);
+  used_ring_.publish_head(head, written_size);
   set_number(head, 0);
   store_in_order(inflight_.completion, 0);
 }
 
 bool Virtqueue::take_interrupt() {
-  const uint16_t count = next_used_index_ - std::exchange(interrupted_index_, next_used_index_);
+  const uint16_t used_index = used_ring_.get_index();
+  const uint16_t count = used_index - std::exchange(interrupted_index_, used_index);
   // The guest asks for an interrupt before it reads the used ring's index for the last time.
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (!has_event_indexes_) return count > 0 && (load_available_field(0) & no_interrupt_flag) == 0;
   const uint16_t event_index = load_available_field(elements_offset + size_ * sizeof(uint16_t));
-  return uint16_t(next_used_index_ - event_index - 1) < count;
+  return uint16_t(used_index - event_index - 1) < count;
 }
 
 }  // namespace varve::vhost

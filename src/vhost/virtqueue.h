@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "vhost/inflight_region.h"
+#include "vhost/used_ring.h"
 
 namespace varve::vhost {
 
@@ -41,18 +42,20 @@ struct DescriptorChain {
 // The device's side of a split virtqueue (virtio 1.2, section 2.7). It trusts nothing in guest
 // memory: it reads each value once, and returns kInvalidArgument if that is out of range.
 //
-// Invariant: each entry that has been taken from the available ring is either in the used ring or
-// has a number in the InflightQueue, so a later process continues from those two.
+// Invariant: each entry that has been taken from the available ring is either published or pending
+// in the UsedRing, so the guest's memory alone says where to continue. The InflightQueue adds the
+// numbers of the pending requests, with which a later process on this host applies each write once.
 // Thread: one event loop.
 class Virtqueue {
  public:
   // log and inflight outlive the queue. size is a power of two of at most max_queue_size.
-  Virtqueue(uint32_t size, bool has_event_indexes, InflightQueue& inflight, const DirtyLog& log)
-      : size_(size), has_event_indexes_(has_event_indexes), inflight_(inflight), log_(log) {}
+  Virtqueue(uint32_t size, bool has_event_indexes, InflightQueue& inflight, const DirtyLog& log);
+  Virtqueue(const Virtqueue&) = delete;
 
   // Precedes the other calls, and follows each change of its arguments.
   Status map_rings(std::shared_ptr<const GuestMemory> memory, const QueueAddresses& addresses);
-  // Follows the first map_rings. Returns the heads that a former process has left incomplete.
+  // Follows the first map_rings. Returns the heads that a former process has left incomplete. One
+  // that was taken on another host gets InflightQueue::no_number.
   std::vector<uint16_t> recover_state();
 
   // Returns the head descriptor of the next request. If there is none, the guest is asked to notify
@@ -68,16 +71,18 @@ class Virtqueue {
   // Whether the guest awaits an interrupt for the completions since the last call.
   bool take_interrupt();
 
-  size_t get_inflight_count() const { return uint16_t(next_available_index_ - next_used_index_); }
-  uint16_t get_next_available_index() const { return next_available_index_; }
+  size_t get_inflight_count() const { return used_ring_.get_pending_count(); }
+  uint16_t get_next_available_index() const {
+    return used_ring_.get_index() + used_ring_.get_pending_count();
+  }
+  const GuestMemory& get_memory() const { return *memory_; }
 
  private:
-  // Each ring has flags, its index, size_ elements, and the event index of the other direction.
+  // The available ring has flags, its index, size_ elements, and the used ring's event index.
   static constexpr size_t index_offset = 2, elements_offset = 4;
 
   uint16_t load_available_field(size_t offset) const;
-  void store_used_field(size_t offset, uint16_t value);
-  void record_used_ring_change(size_t offset, size_t size) const;
+  void record_used_ring_change() const;
 
   const uint32_t size_;
   const bool has_event_indexes_;
@@ -87,10 +92,8 @@ class Virtqueue {
   QueueAddresses addresses_;
   ByteSpan descriptors_;
   std::byte* available_ring_ = nullptr;
-  std::byte* used_ring_ = nullptr;
-  uint16_t next_available_index_ = 0;
-  uint16_t next_used_index_ = 0;
-  uint16_t interrupted_index_ = 0;  // next_used_index_ at the last take_interrupt.
+  UsedRing used_ring_;
+  uint16_t interrupted_index_ = 0;  // The used ring's index at the last take_interrupt.
 };
 
 }  // namespace varve::vhost

@@ -16,6 +16,7 @@ OK, IO_ERROR, UNSUPPORTED = range(3)
  SET_INFLIGHT_FILE) = 1, 2, 5, 6, 8, 9, 11, 12, 13, 14, 16, 18, 21, 24, 31, 32
 FEATURES = 1 << 32 | 1 << 30
 FEATURE_LOG_ALL = 1 << 26
+FEATURE_ANY_LAYOUT = 1 << 27
 PROTOCOL_FEATURES = 1 | 1 << 1 | 1 << 3 | 1 << 5 | 1 << 9 | 1 << 12
 HAS_NEXT, IS_WRITABLE = 1, 2
 
@@ -90,11 +91,12 @@ class Queue:
 class VhostClient:
     """Like QEMU, it keeps its memory and the inflight region when it connects again."""
 
-    def __init__(self, path, queue_count=1):
+    def __init__(self, path, queue_count=1, features=FEATURES):
         self._path = path
-        self._memory_file = create_file(queue_count * QUEUE_MEMORY_SIZE)
+        self._features = features
+        self.memory_file = create_file(queue_count * QUEUE_MEMORY_SIZE)
         self._inflight = None
-        self.memory = mmap.mmap(self._memory_file, 0)
+        self.memory = mmap.mmap(self.memory_file, 0)
         self.queues = [Queue(self.memory, index) for index in range(queue_count)]
         self.connect()
         self.size_bytes = self.fetch_size()
@@ -133,7 +135,8 @@ class VhostClient:
 
     def start(self, is_logged=False):
         """Returns the dirty log. Like QEMU, it sets that after the queues have started."""
-        self.call(SET_FEATURES, struct.pack("<Q", FEATURES | is_logged * FEATURE_LOG_ALL))
+        self.call(SET_FEATURES,
+                  struct.pack("<Q", self._features | is_logged * FEATURE_LOG_ALL))
         if self._inflight is None:
             self._inflight = self.call(
                 GET_INFLIGHT_FILE, struct.pack("<QQHH4x", 0, 0, len(self.queues), QUEUE_SIZE))
@@ -147,17 +150,24 @@ class VhostClient:
                                         (SET_QUEUE_KICK, queue.kick)]:
                 self.call(message_type, struct.pack("<Q", queue.index), [event])
             self.call(SET_QUEUE_ENABLED, struct.pack("<II", queue.index, 1))
-        return self._set_log() if is_logged else None
+        return self.set_log() if is_logged else None
 
     def stop(self):
         """Returns the next index of each available ring."""
         return [struct.unpack("<II", self.call(GET_QUEUE_BASE, struct.pack("<II", index, 0))[0])[1]
                 for index in range(len(self.queues))]
 
+    def migrate(self, path):
+        """Continues on another host, which has the memory but not the inflight region."""
+        self.socket.close()
+        self._path, self._inflight = path, None
+        self.connect()
+        self.start()
+
     def set_memory_table(self):
         self.call(SET_MEMORY_TABLE,
                   struct.pack("<IIQQQQ", 1, 0, 0, len(self.memory), HYPERVISOR_ADDRESS, 0),
-                  [self._memory_file])
+                  [self.memory_file])
 
     def _set_addresses(self, queue, is_logged):
         addresses = (HYPERVISOR_ADDRESS + address
@@ -165,7 +175,7 @@ class VhostClient:
         self.call(SET_QUEUE_ADDRESSES,
                   struct.pack("<IIQQQQ", queue.index, is_logged, *addresses, queue.used_ring))
 
-    def _set_log(self):
+    def set_log(self):
         size = len(self.memory) // PAGE_SIZE // 8 + 1
         log_file = create_file(size)
         self.call(SET_LOG_BASE, struct.pack("<QQ", size, 0), [log_file])

@@ -37,6 +37,7 @@ struct CheckingHandler : RequestHandler {
     VARVE_CHECK(!has_data || size == request.length, "size={} length={}", size, request.length);
     pending_numbers.push_back(number);
   }
+  void report_memory_fault() override { VARVE_CHECK(false, "the memory has had a fault"); }
 
   uint64_t last_number = 0;
   std::vector<uint64_t> pending_numbers;

@@ -86,6 +86,7 @@ class TestDevice : public RequestHandler {
     submissions.push_back(
         fmt::format("{}:{}{}", number, request.offset / 512, is_replayed ? " replayed" : ""));
   }
+  void report_memory_fault() override { error = "memory fault"; }
   Status check_submissions(std::string_view expected) const {
     const std::string actual = fmt::format("{}", fmt::join(submissions, ", "));
     return actual == expected ? Status() : make_error(StatusCode::kInternal, "got {}", actual);
@@ -136,6 +137,50 @@ TEST(RequestTableTest, InterruptedCompletionIsReplayedUnlessTheGuestCanSeeIt) {
   EXPECT_OK(interrupt_completion(false, "1:10 replayed"));
   expect_rule_is_necessary("vhost.recovery_finishes_completion", "got 1:10 replayed",
                            [] { return interrupt_completion(true, ""); });
+}
+
+TEST(RequestTableTest, MigratedGuestGetsOnlyItsPendingRequests) {
+  TestDevice device;
+  device.restart();
+  device.write_sector(0, 5, 10);
+  device.write_sector(0, 6, 11);
+  device.table->complete_request(2, VIRTIO_BLK_S_OK);
+  device.table.reset();
+  device.region = InflightRegion::create().value();
+  device.restart();
+  device.write_sector(0, 6, 12);
+  EXPECT_OK(device.check_submissions("1:10, 2:12"));
+  EXPECT_EQ(device.error, "");
+}
+
+TEST(RequestTableTest, RequestsOfAGatewayOfVersion3AreReplayedAndCanThenMigrate) {
+  TestDevice device;
+  device.restart();
+  device.write_sector(0, 5, 10);
+  device.write_sector(0, 6, 11);
+  device.table->complete_request(2, VIRTIO_BLK_S_OK);
+  device.get_object<std::array<uint32_t, 2>>(get_addresses(0).used_ring + 4 + 8) = {};
+  device.restart();
+  EXPECT_OK(device.check_submissions("1:10 replayed"));
+  device.table.reset();
+  device.region = InflightRegion::create().value();
+  device.restart();
+  EXPECT_OK(device.check_submissions("1:10"));
+}
+
+TEST(RequestTableTest, MemoryFaultYieldsNoPayloadAndCompletesNothing) {
+  TestDevice device;
+  device.restart();
+  device.write_sector(0, 5, 10);
+  ASSERT_EQ(::ftruncate(device.memory.file.get_number(), memory_size / 2), 0);
+  EXPECT_EQ(device.table->get_payload(1, 0).size(), 100);
+  EXPECT_TRUE(device.table->get_payload(1, 100).empty());
+  EXPECT_EQ(device.error, "memory fault");
+  device.table->complete_request(1, VIRTIO_BLK_S_OK);
+  device.write_sector(0, 6, 11);
+  EXPECT_EQ(device.get_used_index(0), 0);
+  EXPECT_OK(device.check_submissions("1:10"));
+  EXPECT_TRUE(device.table->has_inflight_requests());
 }
 
 TEST(RequestTableTest, RefusedWriteGetsANewNumberAlsoAfterACrash) {

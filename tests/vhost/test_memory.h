@@ -10,7 +10,6 @@ namespace varve::vhost {
 // this process. The hypervisor's addresses are the guest's.
 struct TestMemory {
   explicit TestMemory(uint64_t size) {
-    const FileDescriptor file(::memfd_create("guest", MFD_CLOEXEC));
     VARVE_CHECK(::ftruncate(file.get_number(), static_cast<off_t>(size)) == 0, "size={}", size);
     mapping = FileMapping::create(file, {.size = size}).value();
     bytes = mapping.get_bytes();
@@ -20,6 +19,7 @@ struct TestMemory {
     }
   }
 
+  const FileDescriptor file{::memfd_create("guest", MFD_CLOEXEC)};
   FileMapping mapping;
   MutableByteSpan bytes;
   std::shared_ptr<GuestMemory> table = std::make_shared<GuestMemory>();
