@@ -13,7 +13,7 @@ import typing
 
 import pytest
 
-from local_cluster import MEBIBYTE, REPOSITORY, TIMEOUT, LocalCluster
+from local_cluster import MEBIBYTE, REPOSITORY, TIMEOUT, LocalCluster, run_program
 
 PACKAGE_DIRECTORY = REPOSITORY / "integrations/python"
 sys.path.insert(0, str(PACKAGE_DIRECTORY))
@@ -76,7 +76,8 @@ def forward_request(request, url, extra_headers=()):
         connection.request(request.command, request.path, request.body or None,
                            {**request.headers, "Host": address, **dict(extra_headers)})
         response = connection.getresponse()
-        return response.status, {"Location": response.getheader("Location", "")}, response.read()
+        headers = {name: response.getheader(name, "") for name in ("Location", "Varve-Time-Ns")}
+        return response.status, headers, response.read()
 
 
 def test_models_have_the_fields_of_the_description():
@@ -202,6 +203,24 @@ def test_transient_responses_are_retried_with_one_key(monkeypatch):
     with serve_requests(send_next_response) as url, pytest.raises(varve.ApiError, match="final"):
         create_client(url).delete_project("a")
     assert len(keys) == 5 and len(set(keys)) == 1 and delays[-1] == 7
+
+
+def test_relative_time_counts_from_the_call_although_the_request_is_delayed(cluster):
+    client = create_client(cluster.api_urls)
+    client.create_project("delayed")
+    uri = client.select_project("delayed").create_disk("web", size_bytes=MEBIBYTE)["nbd_uri"]
+    write_command = ["qemu-io", "-f", "raw", "-c", "write 0 4k", uri]
+    run_program(*write_command)
+
+    def forward_after_a_write(request):
+        if request.command == "POST":
+            run_program(*write_command)
+        return forward_request(request, cluster.api_urls[0])
+
+    with serve_requests(forward_after_a_write) as url:
+        delayed_project = create_client(url).select_project("delayed")
+        snapshot = delayed_project.create_snapshot("web", "before", time="0s ago")
+    assert snapshot["sequence"] < client.select_project("delayed").get_disk("web")["last_sequence"]
 
 
 def test_timeouts_name_each_endpoint_and_the_operation():

@@ -6,6 +6,7 @@ import http.client
 import json
 import os
 import random
+import re
 import ssl
 import time
 import urllib.parse
@@ -23,6 +24,8 @@ _CONNECT_TIMEOUT_SECONDS = 5.0
 _UPLOAD_BLOCK_BYTES = 1 << 20
 # 502 and 504 come from a load balancer in front of the nodes.
 _RETRYABLE_STATUSES = {429, 502, 503, 504}
+_RELATIVE_TIME_PATTERN = re.compile(r'ago\s*"', re.IGNORECASE)
+_TIME_HEADER = "Varve-Time-Ns"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -81,6 +84,8 @@ class Transport:
         fields = {name: value for name, value in (fields or {}).items() if value is not None}
         headers = dict(self._headers)
         body: bytes | BinaryIO | None = upload
+        if _RELATIVE_TIME_PATTERN.search(json.dumps(fields)):
+            headers.update(self._fetch_reference_time())
         if method != "GET":
             headers["Idempotency-Key"] = uuid.uuid4().hex
         if method in ("POST", "PATCH"):
@@ -97,6 +102,16 @@ class Transport:
         if response.status == 202:
             return self._wait_for_operation(response.headers["Location"])
         return response.document
+
+    def _fetch_reference_time(self) -> dict[str, str]:
+        """Returns the header with the cluster's time at this call, so that no delay or retry moves
+        a relative time. A node of an earlier release states no time."""
+        start_time_ns = time.monotonic_ns()
+        response = self._send_with_retries("GET", "/v1/openapi.json", {}, None)
+        if _TIME_HEADER not in response.headers:
+            return {}
+        elapsed_ns = time.monotonic_ns() - start_time_ns
+        return {_TIME_HEADER: str(int(response.headers[_TIME_HEADER]) - elapsed_ns)}
 
     def iterate_pages(self, path: str, key: str,
                       fields: Mapping[str, object] | None = None) -> Iterator[Any]:

@@ -126,8 +126,11 @@ class ApiServer::Pipeline {
 
  private:
   Task<http::Response> respond(const http::Request& request) {
-    Result<http::Response> response = co_await handle_request(request);
-    co_return response.ok() ? *std::move(response) : convert_error(response.status());
+    Result<http::Response> result = co_await handle_request(request);
+    http::Response response = result.ok() ? *std::move(result) : convert_error(result.status());
+    const WallTime now = backend_.context.get_cluster_time().wall_time;
+    response.headers.emplace_back("Varve-Time-Ns", fmt::to_string(now.time_since_epoch().count()));
+    co_return response;
   }
 
   Task<Result<Principal>> authenticate(const http::Request& request) {
