@@ -22,6 +22,7 @@ from oslo_config import cfg
 from varve import (AlreadyExistsError, Client, FailedPreconditionError, NotFoundError,
                    ProjectClient, VarveError)
 from varve.openstack import PROTOCOL
+from varve.openstack.connection_users import ConnectionUsers
 from varve.openstack.connector import register_connector
 from varve.openstack.disk import DiskHandle, list_group_disks, set_group_disks
 
@@ -48,6 +49,7 @@ _COPY_CHUNK_BYTES = 4 << 20
 _IMAGE_PREFIX = "glance-"
 _LOOKUP_TOKEN_PREFIX = "nova-"
 _VOLUME_LABEL = "cinder-volume"
+_COPY_SEQUENCE_LABEL = "cinder-copy-sequence"
 _SNAPSHOT_TIME_KEY = "varve:time"
 _SETTING_NAMES = ("retention_seconds", "max_iops", "max_bytes_per_second")
 
@@ -81,6 +83,16 @@ def _is_shared(extra_specs: Mapping[str, str]) -> bool:
     return extra_specs.get("multiattach") == "<is> True"
 
 
+def _get_snapshot_name(snapshot: Any) -> str:
+    """An interrupted creation has stored no provider_location."""
+    if snapshot.provider_location:
+        return str(snapshot.provider_location)
+    if snapshot.group_snapshot_id and volume_utils.is_group_a_cg_snapshot_type(
+            snapshot.group_snapshot):
+        return f"group-snapshot-{snapshot.group_snapshot_id}"
+    return str(snapshot.name)
+
+
 def _require_consistent_group(group: Any) -> None:
     if not volume_utils.is_group_a_cg_snapshot_type(group):
         raise NotImplementedError("Cinder itself handles a group without consistent snapshots")
@@ -96,7 +108,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     def __init__(self, *args: Any, **kwargs: Any) -> None:
         super().__init__(*args, **kwargs)
         self.configuration.append_config_values(OPTIONS)
-        self._token_store = driver_utils.VolumeDriverUtils(PROTOCOL, self.db)
+        self._driver_store = driver_utils.VolumeDriverUtils(PROTOCOL, self.db)
         register_connector()
 
     @staticmethod
@@ -145,10 +157,26 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         return project
 
     def _locate_disk(self, volume: Any) -> DiskHandle:
+        """Cinder copies provider_location to a migration's target, whose creation may then fail.
+        So a disk with another name must have the volume's label."""
+        own_disk = DiskHandle(self._select_project(volume), volume.name)
         if not volume.provider_location:  # Its creation has not finished.
-            return DiskHandle(self._select_project(volume), volume.name)
-        project_name, disk_name = volume.provider_location.split("/")
-        return DiskHandle(self._client.select_project(project_name), disk_name)
+            return own_disk
+        project_name, _, disk_name = volume.provider_location.partition("/")
+        if not project_name.endswith(volume.project_id) or not disk_name:
+            return own_disk  # The source of a migration has another driver.
+        disk = DiskHandle(self._client.select_project(project_name), disk_name)
+        if disk_name == volume.name:
+            return disk
+        try:
+            owner_id = disk.project.get_disk(disk.name)["labels"].get(_VOLUME_LABEL)
+        except NotFoundError:
+            return own_disk
+        if owner_id is None:
+            raise exception.InvalidVolume(
+                reason=f"disk={disk.format_location()} has lost its label {_VOLUME_LABEL}, so it "
+                f"may not belong to volume_id={volume.id}; set the label to its volume's name_id")
+        return disk if owner_id == volume.name_id else own_disk
 
     # Volumes
 
@@ -195,7 +223,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
 
     @_convert_errors()
     def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> ModelUpdate:
-        return self._clone_disk(volume, snapshot.volume, snapshot.provider_location)
+        return self._clone_disk(volume, snapshot.volume, _get_snapshot_name(snapshot))
 
     @_convert_errors()
     def extend_volume(self, volume: Any, new_size: int) -> None:
@@ -226,9 +254,33 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
 
     def migrate_volume(self, context: Any, volume: Any,
                        host: Mapping[str, Any]) -> tuple[bool, None]:
-        """A retype gets here only if the disk needs a copy, since retype has returned False."""
-        is_retype = volume.status == "retyping"
-        return self._is_same_cluster(host) and not is_retype, None
+        """A retype gets here only if its types differ in nothing but the backend."""
+        return self._is_same_cluster(host), None
+
+    @_convert_errors()
+    def before_volume_copy(self, context: Any, src_vol: Any, dest_vol: Any,
+                           remote: str | None = None) -> None:
+        disk = self._locate_disk(src_vol)
+        size_bytes = disk.project.get_disk(disk.name)["size_bytes"]
+        if size_bytes > src_vol.size * _GIBIBYTE:
+            raise exception.InvalidVolume(
+                reason=f"disk={disk.format_location()} has grown to size_bytes={size_bytes}, and "
+                f"Cinder would copy only size={src_vol.size} GiB; extend the volume first")
+
+    @_convert_errors()
+    def update_migrated_volume(self, ctxt: Any, volume: Any, new_volume: Any,
+                               original_volume_status: str) -> ModelUpdate:
+        """Records that the earlier states of the new disk are parts of a copy."""
+        disk = self._locate_disk(new_volume)
+        sequence = disk.project.get_disk(disk.name)["last_sequence"]
+        retention_seconds = None
+        if "retention_seconds" not in _parse_settings(new_volume.volume_type.extra_specs):
+            with contextlib.suppress(NotFoundError):  # The source is in another cluster.
+                source = self._locate_disk(volume)
+                retention_seconds = source.project.get_disk(source.name)["retention_seconds"]
+        disk.project.update_disk(disk.name, retention_seconds=retention_seconds,
+                                 add_labels={_COPY_SEQUENCE_LABEL: str(sequence)})
+        return {"_name_id": new_volume.name_id, "provider_location": new_volume.provider_location}
 
     def _is_same_cluster(self, host: Mapping[str, Any]) -> bool:
         return bool(host["capabilities"].get("location_info") == self._location_info)
@@ -270,22 +322,28 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     @_convert_errors()
     def unmanage(self, volume: Any) -> None:
         disk = self._locate_disk(volume)
+        self._leave_group(volume, disk)
         with contextlib.suppress(NotFoundError):
             disk.project.update_disk(disk.name, remove_labels=[_VOLUME_LABEL])
-        self._leave_group(volume, disk)
 
     # Snapshots
 
     @_convert_errors()
     def create_snapshot(self, snapshot: Any) -> ModelUpdate:
         disk = self._locate_disk(snapshot.volume)
-        disk.project.create_snapshot(disk.name, snapshot.name,
-                                     time=snapshot.metadata.get(_SNAPSHOT_TIME_KEY))
+        time = snapshot.metadata.get(_SNAPSHOT_TIME_KEY)
+        sequence = disk.project.create_snapshot(disk.name, snapshot.name, time=time)["sequence"]
+        labels = disk.project.get_disk(disk.name)["labels"] if time else {}
+        if sequence < int(labels.get(_COPY_SEQUENCE_LABEL, 0)):
+            disk.project.delete_snapshot(disk.name, snapshot.name)
+            raise exception.InvalidSnapshot(
+                reason=f"{_SNAPSHOT_TIME_KEY}={time} precedes the end of the copy that moved "
+                f"volume_id={snapshot.volume_id} to disk={disk.format_location()}")
         return {"provider_location": snapshot.name}
 
     @_convert_errors()
     def delete_snapshot(self, snapshot: Any) -> None:
-        self._delete_snapshot(snapshot.volume, snapshot.provider_location or snapshot.name)
+        self._delete_snapshot(snapshot.volume, _get_snapshot_name(snapshot))
 
     def _delete_snapshot(self, volume: Any, snapshot_name: str) -> None:
         disk = self._locate_disk(volume)
@@ -295,7 +353,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     @_convert_errors()
     def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
         disk = self._locate_disk(volume)
-        disk.project.restore_disk(disk.name, snapshot=snapshot.provider_location, in_place=True)
+        disk.project.restore_disk(disk.name, snapshot=_get_snapshot_name(snapshot), in_place=True)
         disk.grow_to(volume.size * _GIBIBYTE)  # A past state can precede an extension.
 
     def snapshot_revert_use_temp_snapshot(self) -> bool:
@@ -308,7 +366,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
             raise exception.InvalidConnectorException(missing="host")
 
     @_convert_errors()
-    def initialize_connection(self, volume: Any, connector: Mapping[str, Any],
+    def initialize_connection(self, volume: Any, connector: dict[str, Any],
                               initiator_data: Any = None) -> dict[str, Any]:
         disk = self._locate_disk(volume)
         if volume.multiattach and not disk.project.get_disk(disk.name)["shared"]:
@@ -316,8 +374,9 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
                 reason=f"volume_id={volume.id} allows multiattach, but its disk has one writer; "
                 "retype it to a type with the extra spec multiattach")
         token = self._ensure_lookup_token(disk.project)
-        with coordination.COORDINATOR.get_lock(f"varve-{volume.id}-attachments"):
+        with self._lock_users(volume) as users:
             export_name = disk.attach_host(connector["host"])
+            users.add_user(connector)
         return {"driver_volume_type": PROTOCOL, "data": {
             "export_name": export_name, "socket_path": self.configuration.varve_gateway_socket,
             "volume_id": volume.id, "discard": True, "cacheable": False,
@@ -330,32 +389,35 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         """Returns the secret of a viewer's token, which Cinder's database keeps by its name."""
         for token in project.list_tokens():
             if token["name"].startswith(_LOOKUP_TOKEN_PREFIX):
-                for row in self._token_store.get_driver_initiator_data(project.name):
+                for row in self._driver_store.get_driver_initiator_data(project.name):
                     if row["key"] == token["name"]:
                         return str(row["value"])
         token = project.issue_token(_LOOKUP_TOKEN_PREFIX + uuid.uuid4().hex, "viewer")
-        self._token_store.insert_driver_initiator_data(project.name, token["name"], token["token"])
+        self._driver_store.insert_driver_initiator_data(project.name, token["name"], token["token"])
         return token["token"]
 
     @_convert_errors()
     def terminate_connection(self, volume: Any, connector: Mapping[str, Any] | None,
                              **kwargs: Any) -> bool:
         """Returns whether another of Cinder's attachments still uses the host's connection."""
-        host = connector["host"] if connector else None
-        with coordination.COORDINATOR.get_lock(f"varve-{volume.id}-attachments"):
-            # The list includes the attachment that is being deleted.
-            hosts = [(attachment.connector or {}).get("host")
-                     for attachment in volume.volume_attachment]
-            if host and hosts.count(host) > 1:
+        with self._lock_users(volume) as users:
+            if connector and users.remove_user(connector):
                 return True
-            self._locate_disk(volume).detach_host(host)
+            self._locate_disk(volume).detach_host(connector["host"] if connector else None)
         return False
+
+    @contextlib.contextmanager
+    def _lock_users(self, volume: Any) -> Iterator[ConnectionUsers]:
+        with coordination.COORDINATOR.get_lock(f"varve-{volume.id}-attachments"):
+            yield ConnectionUsers(self._driver_store, volume.id)
 
     def create_export(self, context: Any, volume: Any, connector: Mapping[str, Any]) -> None:
         """Every disk is an export already."""
 
     def ensure_export(self, context: Any, volume: Any) -> None:
-        """Every disk is an export already."""
+        """Cinder calls this at its start, before any request. An earlier release gave no ids."""
+        with self._lock_users(volume) as users:
+            users.identify_stored_connectors()
 
     def remove_export(self, context: Any, volume: Any) -> None:
         """terminate_connection has removed the host's access."""
@@ -448,13 +510,25 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
             self._change_group(volume.group, removed_names=[disk.name])
 
     def _snapshot_volumes(self, group: Any, volumes: Sequence[Any], snapshot_name: str) -> None:
-        """Cinder's list of members prevails, since a tenant's token can change the Varve group."""
+        """Cinder has listed volumes earlier, and a member may have joined or left since."""
         project, group_name = self._select_project(group), f"group-{group.id}"
+        volumes_by_disk = {self._locate_disk(volume).name: volume for volume in volumes}
+        if not volumes:
+            return
         with coordination.COORDINATOR.get_lock(f"varve-{group_name}"):
-            set_group_disks(project, group_name,
-                            {self._locate_disk(volume).name for volume in volumes})
-            if volumes:
+            members = list_group_disks(project, group_name)
+            set_group_disks(project, group_name, members.union(volumes_by_disk))
+            try:
                 project.create_group_snapshot(group_name, snapshot_name)
+                for disk_name in members.difference(volumes_by_disk):
+                    project.delete_snapshot(disk_name, snapshot_name)
+            finally:
+                # A tenant's token may have removed a disk whose volume is still in the group.
+                for disk_name in volumes_by_disk.keys() - members:
+                    volumes_by_disk[disk_name].refresh()
+                    if volumes_by_disk[disk_name].group_id == group.id:
+                        members.add(disk_name)
+                set_group_disks(project, group_name, members)
 
     def create_group(self, context: Any, group: Any) -> ModelUpdate:
         _require_consistent_group(group)
