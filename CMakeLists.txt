@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(varve VERSION 0.2.0 LANGUAGES CXX)
+project(varve VERSION 0.4.0 LANGUAGES CXX)
 
 option(VARVE_SANITIZE "Build with ASan and UBSan, and let tests remove safety rules" OFF)
 option(VARVE_FUZZ "Let the fuzzers see the coverage of all layers; needs VARVE_SANITIZE" OFF)

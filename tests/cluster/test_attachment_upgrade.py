@@ -1,8 +1,7 @@
 """Running clients keep their connections and their fences through the upgrade from cluster version
-2. VARVE_PREVIOUS_BINARY names a build of that release."""
+2."""
 
 import contextlib
-import os
 import socket
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -15,10 +14,7 @@ from nbd_client import OPTION_GO, NbdClient, NbdError
 from qemu_process import Qemu
 from reconnection import (assert_is_blocked, kill_gateway, list_origin_files, reconnect_disk,
                           restart_gateway, wait_until_kept)
-
-PREVIOUS_BINARY = os.environ.get("VARVE_PREVIOUS_BINARY")
-
-pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY, reason="VARVE_PREVIOUS_BINARY is not set")
+from releases import VERSION_2_COMMIT, get_release_binary, upgrade_node, wait_until_upgraded
 
 
 def test_running_clients_keep_their_fences(monkeypatch):
@@ -29,7 +25,7 @@ def test_running_clients_keep_their_fences(monkeypatch):
         cluster.run("disk", "restore", name, "--sequence", 0, "--in-place", "--force")
 
     with LocalCluster("--threads", 2) as cluster, contextlib.ExitStack() as stack:
-        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
+        monkeypatch.setattr(local_cluster, "BINARY", get_release_binary(VERSION_2_COMMIT))
         cluster.start()
         for name in ("running", "migrating", "restored", "tcp", "direct", "fenced"):
             cluster.create_disk(name, MEBIBYTE)
@@ -53,13 +49,11 @@ def test_running_clients_keep_their_fences(monkeypatch):
 
         monkeypatch.undo()
         for node_id in list(cluster.nodes):
-            cluster.nodes[node_id].kill()
-            cluster.start()
-            cluster.wait_until_healthy()
+            upgrade_node(cluster, node_id)
             for client in (running, tcp_client):
                 client.write(0, bytes([node_id]))
             qemu.write_pattern(node_id)
-        wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the version was 4")
+        wait_until_upgraded(cluster)
         wait_until(lambda: cluster.get_disk_info("direct")["origins"], "QEMU was recorded")
         assert_is_blocked(cluster.nodes[2].address, "fenced")
         for gateway_address in (tcp_address, address, address):
@@ -85,7 +79,7 @@ def test_running_clients_keep_their_fences(monkeypatch):
 def start_previous_cluster(monkeypatch):
     """Yields a cluster of the previous release, and the address of a gateway of this release."""
     with LocalCluster("--threads", 2) as cluster:
-        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
+        monkeypatch.setattr(local_cluster, "BINARY", get_release_binary(VERSION_2_COMMIT))
         cluster.start()
         for name in ("first", "second"):
             cluster.create_disk(name, MEBIBYTE)
@@ -95,10 +89,8 @@ def start_previous_cluster(monkeypatch):
 
 def upgrade_nodes(cluster):
     for node_id in list(cluster.nodes):
-        cluster.nodes[node_id].kill()
-        cluster.start()
-        cluster.wait_until_healthy()
-    wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the version was 4")
+        upgrade_node(cluster, node_id)
+    wait_until_upgraded(cluster)
 
 
 def has_delayed_join(cluster):

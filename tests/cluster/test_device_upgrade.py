@@ -1,18 +1,14 @@
-"""Devices that the previous release has used. VARVE_PREVIOUS_BINARY names a build of it."""
+"""Devices that the release of cluster version 2 has used."""
 
-import os
 import shutil
 
 import local_cluster
 import pytest
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster
 from nbd_client import read_export
 from test_device_faults import write_new_disk
 from test_node_start import read_start_error, replace_node_setting
-
-PREVIOUS_BINARY = os.environ.get("VARVE_PREVIOUS_BINARY")
-
-pytestmark = pytest.mark.skipif(not PREVIOUS_BINARY, reason="VARVE_PREVIOUS_BINARY is not set")
+from releases import VERSION_2_COMMIT, get_release_binary, upgrade_node, wait_until_upgraded
 
 
 def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monkeypatch):
@@ -23,7 +19,7 @@ def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monk
         cluster.wait_until_healthy()
 
     with LocalCluster() as cluster:
-        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
+        monkeypatch.setattr(local_cluster, "BINARY", get_release_binary(VERSION_2_COMMIT))
         cluster.start()
         cluster.wait_until_healthy()
         cluster.nodes[1].kill()
@@ -34,10 +30,8 @@ def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monk
 
         monkeypatch.undo()
         for node_id in list(cluster.nodes):
-            cluster.nodes[node_id].kill()
-            cluster.start()
-            cluster.wait_until_healthy()
-        wait_until(lambda: cluster.get_status()["cluster_version"] == 4, "the version was 4")
+            upgrade_node(cluster, node_id)
+        wait_until_upgraded(cluster)
         contents["b"] = write_new_disk(cluster, "b")
         restart_node_with("node-1", "second")
         for name in ("node-1", "second"):
