@@ -54,7 +54,7 @@ class ConnectionUsers:
             begun_id, _, row_id = key.partition(":")
             if row_id in reserved_row_ids:
                 hosts_by_id[begun_id] = host
-        user_count = sum(host == connector["host"] and user_id not in records
-                         for user_id, host in hosts_by_id.items())
+        user_count = sum(1 for user_id, host in hosts_by_id.items()
+                         if host == connector["host"] and user_id not in records)
         # A connector without an id, as in a forced detachment, stands for any one of the users.
         return user_count > (0 if connection_id else 1)
