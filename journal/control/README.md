@@ -27,6 +27,12 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
+| [A copying retype dropped the data beyond Cinder's size](bugs/cinder-copy-truncates-a-grown-disk.md) | 2027-01-10 | fixed |
+| [Deleting the target of an interrupted Cinder migration deleted the source's disk](bugs/cinder-deletes-the-source-of-a-migration.md) | 2027-01-10 | fixed |
+| [A Cinder group snapshot removed a volume that was being added](bugs/cinder-group-snapshot-drops-a-member.md) | 2027-01-10 | fixed |
+| [Concurrent multiattach operations left a host unfenced, or revoked a used export](bugs/cinder-multiattach-race.md) | 2027-01-10 | fixed |
+| [After a Cinder retype, `varve:time` gave a partial copy](bugs/cinder-retype-hides-history.md) | 2027-01-10 | fixed |
+| [A Cinder snapshot whose creation was interrupted gave the volume's present state](bugs/cinder-snapshot-without-location.md) | 2027-01-10 | fixed |
 | [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | fixed |
 | [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |
 | [A command waited for ever on a node that had lost etcd](bugs/command-waits-on-node-without-etcd.md) | 2027-01-09 | fixed |
@@ -39,6 +45,7 @@ Generated by `scripts/index-journal`.
 | [A move by the balancer made the health `degraded`](bugs/move-degrades-health.md) | 2027-01-10 | fixed |
 | [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | fixed |
 | [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
+| [The Python client's retries moved a relative time forward](bugs/relative-time-moves-with-retries.md) | 2027-01-10 | fixed |
 | [`node remove` accepted a node seconds after its left-out device had returned](bugs/removal-after-device-returns.md) | 2027-01-09 | fixed |
 | [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | fixed |
 | [One removal and two empty nodes left the health `ok`](bugs/removal-and-two-empty-nodes-hide-loss.md) | 2027-01-09 | fixed |

@@ -35,6 +35,7 @@ Generated by `scripts/index-journal`.
 | [Large writes starved on a saturated gateway that restarts](bugs/partial-payloads-under-gateway-restarts.md) | 2027-01-09 | limit |
 | [A process could not open a new disk with a deleted disk's name](bugs/recreated-disk-gets-old-attachment.md) | 2027-01-09 | limit |
 | [A refusal of the retry timeout can last until QEMU exits](bugs/refusal-outlasts-retry-timeout.md) | 2027-01-09 | limit |
+| [A legacy virtio driver got no disk](bugs/any-layout-is-refused.md) | 2027-01-10 | fixed |
 | [A connection that opened during a restore was not fenced](bugs/attachment-during-restore.md) | 2027-01-09 | fixed |
 | [Cache requests bypassed the buffer limits](bugs/cache-requests-exhaust-memory.md) | 2027-01-09 | fixed |
 | [A client that closed as its gateway ended was never detached](bugs/close-at-gateway-exit-needs-force.md) | 2027-01-09 | fixed |
@@ -54,6 +55,8 @@ Generated by `scripts/index-journal`.
 | [A pipe as the log ends or stalls the gateway (open for the stall)](bugs/gateway-log-pipe.md) | 2027-01-09 | fixed |
 | [A plaintext gateway served the disks of another cluster](bugs/gateway-serves-other-cluster.md) | 2027-01-09 | fixed |
 | [A gateway took the clients of another that had the same path in another mount namespace](bugs/gateways-share-keeper.md) | 2027-01-09 | fixed |
+| [A missing page of a guest's memory crashed every gateway in turn](bugs/guest-memory-fault.md) | 2027-01-10 | fixed |
+| [A guest's reboot or death stalled the other disks of its gateway](bugs/guest-unmapping-stalls-the-loop.md) | 2027-01-10 | fixed |
 | [A handshake that times out hides its cause](bugs/handshake-timeout-hides-its-cause.md) | 2027-01-10 | fixed |
 | [A gateway's restart during a detachment left the disk needing `--force`](bugs/interrupted-detachment-needs-force.md) | 2027-01-09 | fixed |
 | [A gateway could not join an attachment whose first session it had not seen](bugs/join-needs-first-secret.md) | 2027-01-10 | fixed |
@@ -68,6 +71,7 @@ Generated by `scripts/index-journal`.
 | [More than 256 disconnects from a shared disk later fenced its running VM](bugs/many-disconnects-leave-writers.md) | 2027-01-09 | fixed |
 | [Thousands of simultaneous resumptions made no progress](bugs/mass-resumption-never-ends.md) | 2027-01-09 | fixed |
 | [A reconnecting source fenced the destination of its migration](bugs/migration-destination-is-fenced.md) | 2027-01-09 | fixed |
+| [A migration while the source's gateway was down overwrote an acknowledged write](bugs/migration-without-the-gateway.md) | 2027-01-10 | fixed |
 | [The refusal of `disk move` named a relaying node as the client to stop](bugs/move-refusal-names-relay.md) | 2027-01-09 | fixed |
 | [Named attachments left files and grants, and an invented id revoked them](bugs/named-attachment-leftovers.md) | 2027-01-10 | fixed |
 | [A new network namespace of the gateway ends the need for `--force`](bugs/new-gateway-namespace-needs-no-force.md) | 2027-01-09 | fixed |
@@ -83,6 +87,7 @@ Generated by `scripts/index-journal`.
 | [libnbd failed at its shutdown after another client had connected](bugs/probed-libnbd-fails-at-shutdown.md) | 2027-01-10 | fixed |
 | [A client of `NAME:ID` escaped its fence by `disk reconnect`](bugs/qualified-name-escapes-fence.md) | 2027-01-09 | fixed |
 | [A returning reader of a deleted image got no reply](bugs/reader-of-deleted-image-waits.md) | 2027-01-09 | fixed |
+| [After `disk reconnect`, a deletion under a vhost-user guest needed no `--force`](bugs/reconnect-forgets-the-vhost-writer.md) | 2027-01-10 | fixed |
 | [A reconnecting writer got its own fenced attachment](bugs/reconnect-swaps-attachments.md) | 2027-01-09 | fixed |
 | [A client that reconnects escapes its fence](bugs/reconnecting-client-escapes-fence.md) | 2027-01-09 | fixed |
 | [A full cluster closed a gateway's TCP client instead of refusing its writes](bugs/refusals-use-up-client-probes.md) | 2027-01-09 | fixed |
@@ -100,6 +105,7 @@ Generated by `scripts/index-journal`.
 | [A reader that reconnected got another image of the same name](bugs/returning-reader-gets-another-image.md) | 2027-01-09 | fixed |
 | [A second node wrote to a new disk of the same name](bugs/second-node-reaches-recreated-disk.md) | 2027-01-09 | fixed |
 | [A process's second writer had writes acknowledged and never applied](bugs/second-writer-takes-lower-numbers.md) | 2027-01-09 | fixed |
+| [A guest that migrated after a resize never learned its size](bugs/size-is-not-announced-after-a-migration.md) | 2027-01-10 | fixed |
 | [Stalled readers delayed another client's small reads](bugs/stalled-readers-delay-small-reads.md) | 2027-01-09 | fixed |
 | [A stalled state directory stopped every VM of a gateway](bugs/stalled-state-directory-stops-gateway.md) | 2027-01-09 | fixed |
 | [A write that is stored across a gateway's restart is acknowledged and lost](bugs/stored-write-is-skipped.md) | 2027-01-09 | fixed |

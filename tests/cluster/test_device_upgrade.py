@@ -3,7 +3,6 @@
 import shutil
 
 import local_cluster
-import pytest
 from local_cluster import LocalCluster
 from nbd_client import read_export
 from test_device_faults import write_new_disk
