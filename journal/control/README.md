@@ -25,8 +25,10 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [An evacuated guest kept writing to a multiattach volume](bugs/cinder-evacuation-leaves-a-shared-writer.md) | 2027-01-10 | open |
 | [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
+| [Cinder's cleanup of a failed creation deleted the volume that it had since created](bugs/cinder-cleanup-deletes-the-next-attempt.md) | 2027-01-10 | fixed |
 | [A copying retype dropped the data beyond Cinder's size](bugs/cinder-copy-truncates-a-grown-disk.md) | 2027-01-10 | fixed |
 | [Deleting the target of an interrupted Cinder migration deleted the source's disk](bugs/cinder-deletes-the-source-of-a-migration.md) | 2027-01-10 | fixed |
 | [A Cinder group snapshot removed a volume that was being added](bugs/cinder-group-snapshot-drops-a-member.md) | 2027-01-10 | fixed |
@@ -45,6 +47,7 @@ Generated by `scripts/index-journal`.
 | [A move by the balancer made the health `degraded`](bugs/move-degrades-health.md) | 2027-01-10 | fixed |
 | [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | fixed |
 | [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
+| [The Python client raised a final error for a restore that it had applied](bugs/python-client-hides-an-applied-change.md) | 2027-01-10 | fixed |
 | [The Python client's retries moved a relative time forward](bugs/relative-time-moves-with-retries.md) | 2027-01-10 | fixed |
 | [`node remove` accepted a node seconds after its left-out device had returned](bugs/removal-after-device-returns.md) | 2027-01-09 | fixed |
 | [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | fixed |

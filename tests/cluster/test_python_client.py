@@ -223,6 +223,18 @@ def test_relative_time_counts_from_the_call_although_the_request_is_delayed(clus
     assert snapshot["sequence"] < client.select_project("delayed").get_disk("web")["last_sequence"]
 
 
+@pytest.mark.parametrize("first_response", [None, (202, {"Location": "/o"}, {})],
+                         ids=["lost", "accepted"])
+def test_token_that_ends_after_a_change_has_begun_gives_no_final_error(first_response):
+    refusal = (401, {}, {"code": "unauthenticated", "error": "expired"})
+    responses = [first_response, refusal, refusal]
+    with serve_requests(lambda request: responses.pop(0)) as url:
+        with pytest.raises(varve.UnavailableError, match="expired"):
+            create_client(url).delete_project("a")
+        with pytest.raises(varve.ApiError, match="expired"):
+            create_client(url).delete_project("a")
+
+
 def test_timeouts_name_each_endpoint_and_the_operation():
     with socket.create_server(("127.0.0.1", 0)) as silent, socket.socket() as closed:
         closed.bind(("127.0.0.1", 0))

@@ -54,7 +54,8 @@ class Tenant:
 
     def create_volume_row(self, extra_specs=None, **fields):
         type_id = volume_types.create(self.context, uuid.uuid4().hex, extra_specs)["id"]
-        return self.create_row(objects.Volume, size=1, volume_type_id=type_id, **fields)
+        return self.create_row(objects.Volume, size=1, volume_type_id=type_id, host="volume@varve",
+                               **fields)
 
     def create_volume(self, extra_specs=None, **fields):
         volume = self.create_volume_row(extra_specs, **fields)
@@ -93,7 +94,7 @@ class Tenant:
                                          row.connector)
 
     def list_hosts(self, volume):
-        return [attachment["host"] for attachment in self.project.list_attachments(volume.name)]
+        return sorted({entry["host"] for entry in self.project.list_attachments(volume.name)})
 
 
 def store_connector(row, connector):
@@ -178,6 +179,37 @@ def test_evacuation_fences_a_host_whose_connection_was_initialized_twice(tenant)
     tenant.reserve_attachment(volume)
     tenant.terminate_connection(volume, row)
     assert tenant.list_hosts(volume) == []
+
+
+def list_attachment_ids(tenant, volume):
+    return [attachment["id"] for attachment in tenant.project.list_attachments(volume.name)]
+
+
+def test_one_of_a_hosts_servers_is_fenced_alone(tenant, shared_volume):
+    tenant.connect_attachment(shared_volume)
+    expected_ids = list_attachment_ids(tenant, shared_volume)
+    row = tenant.connect_attachment(shared_volume)
+    assert len(list_attachment_ids(tenant, shared_volume)) == 2
+    tenant.terminate_connection(shared_volume, row)
+    assert list_attachment_ids(tenant, shared_volume) == expected_ids
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore replaces the attachments")
+def test_one_of_a_hosts_servers_is_fenced_alone_after_a_restore(tenant, shared_volume):
+    rows = [tenant.connect_attachment(shared_volume) for _ in range(2)]
+    tenant.project.restore_disk(shared_volume.name, sequence=0, in_place=True, force=True)
+    tenant.terminate_connection(shared_volume, rows[0])
+    attachments = tenant.project.list_attachments(shared_volume.name)
+    assert [attachment["state"] for attachment in attachments].count("valid") == 1
+
+
+def test_cleanup_of_a_rescheduled_creation_keeps_the_disk_of_the_next_attempt(tenant):
+    volume = tenant.create_volume()
+    volume.host = None
+    tenant.driver.delete_volume(volume)
+    assert [disk["name"] for disk in tenant.project.list_disks()] == [volume.name]
+    assert tenant.driver.clone_image(tenant.context, volume, None, {"id": "a"}, None) == (
+        None, False)
 
 
 def test_snapshot_without_a_location_is_cloned_and_not_the_present_state(tenant):

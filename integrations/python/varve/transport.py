@@ -14,7 +14,7 @@ import uuid
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any, BinaryIO
 
-from varve.errors import UnavailableError, parse_error
+from varve.errors import ApiError, UnavailableError, parse_error
 
 # The cluster keeps the result of an Idempotency-Key for an hour. A later retry could apply twice.
 MAX_RETRY_TIMEOUT_SECONDS = 1800
@@ -128,7 +128,11 @@ class Transport:
         deadline = time.monotonic() + self._operation_timeout_seconds
         delays = _generate_delays()
         while True:
-            operation = self._send_with_retries("GET", path, self._headers, None).document
+            try:
+                operation = self._send_with_retries("GET", path, self._headers, None).document
+            except ApiError as error:
+                raise UnavailableError(f"operation={path} has begun, but its result cannot be "
+                                       f"read: {error}") from error
             if operation["state"] == "succeeded":
                 return operation["result"]
             if operation["state"] == "failed":
@@ -144,6 +148,7 @@ class Transport:
         """Tries every endpoint at least once, and pauses after each round."""
         deadline = time.monotonic() + self._retry_timeout_seconds
         delays = _generate_delays()
+        may_be_applied = False
         while True:
             failures = []
             untrusted_count = 0
@@ -157,13 +162,20 @@ class Transport:
                 except (OSError, http.client.HTTPException) as error:
                     untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
                     failures.append(f"{endpoint.netloc}: {error!r}")
+                    may_be_applied |= method != "GET" and not isinstance(
+                        error, (ConnectionRefusedError, ssl.SSLCertVerificationError))
                     continue
                 if response.status not in _RETRYABLE_STATUSES:
                     self._preferred_index = index
+                    if response.status == 401 and may_be_applied:
+                        raise UnavailableError(
+                            f"an earlier attempt of {method} {path} has an unknown outcome, and "
+                            f"its repetition was refused: {parse_error(response.document)}")
                     if response.status >= 300:
                         raise parse_error(response.document)
                     return response
                 failures.append(f"{endpoint.netloc}: {parse_error(response.document)}")
+                may_be_applied |= method != "GET" and response.status != 429
                 retry_after = response.headers.get("Retry-After", "")
                 if response.status == 429 and retry_after.isdecimal():
                     delay = max(delay, int(retry_after))

@@ -50,6 +50,7 @@ _IMAGE_PREFIX = "glance-"
 _LOOKUP_TOKEN_PREFIX = "nova-"
 _VOLUME_LABEL = "cinder-volume"
 _COPY_SEQUENCE_LABEL = "cinder-copy-sequence"
+_ATTACHMENT_KEY = "varve_attachment_id"
 _SNAPSHOT_TIME_KEY = "varve:time"
 _SETTING_NAMES = ("retention_seconds", "max_iops", "max_bytes_per_second")
 
@@ -231,6 +232,10 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
 
     @_convert_errors()
     def delete_volume(self, volume: Any) -> None:
+        if not volume.host:
+            # Cinder has rescheduled a failed creation, whose next attempt may have the disk.
+            LOG.info("keeping any disk of volume_id=%s for its next creation", volume.id)
+            return
         disk = self._locate_disk(volume)
         try:
             disk.project.delete_disk(disk.name)
@@ -369,13 +374,19 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     def initialize_connection(self, volume: Any, connector: dict[str, Any],
                               initiator_data: Any = None) -> dict[str, Any]:
         disk = self._locate_disk(volume)
-        if volume.multiattach and not disk.project.get_disk(disk.name)["shared"]:
+        is_shared = disk.project.get_disk(disk.name)["shared"]
+        if volume.multiattach and not is_shared:
             raise exception.InvalidVolume(
                 reason=f"volume_id={volume.id} allows multiattach, but its disk has one writer; "
                 "retype it to a type with the extra spec multiattach")
         token = self._ensure_lookup_token(disk.project)
         with self._lock_users(volume) as users:
-            export_name = disk.attach_host(connector["host"])
+            if is_shared:  # One of a host's servers can then be fenced alone.
+                attachment = disk.project.create_attachment(disk.name, connector["host"])
+                export_name = attachment["export_name"]
+                connector[_ATTACHMENT_KEY] = attachment["id"]
+            else:
+                export_name = disk.attach_host(connector["host"])
             users.add_user(connector)
         return {"driver_volume_type": PROTOCOL, "data": {
             "export_name": export_name, "socket_path": self.configuration.varve_gateway_socket,
@@ -401,9 +412,14 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
                              **kwargs: Any) -> bool:
         """Returns whether another of Cinder's attachments still uses the host's connection."""
         with self._lock_users(volume) as users:
+            disk = self._locate_disk(volume)
             if connector and users.remove_user(connector):
+                if _ATTACHMENT_KEY in connector:
+                    with contextlib.suppress(NotFoundError):  # A restore has replaced it.
+                        disk.project.delete_attachment(disk.name, connector[_ATTACHMENT_KEY],
+                                                       force=True)
                 return True
-            self._locate_disk(volume).detach_host(connector["host"] if connector else None)
+            disk.detach_host(connector["host"] if connector else None)
         return False
 
     @contextlib.contextmanager
@@ -445,6 +461,9 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         if "img_signature" in image_meta.get("properties", {}):
             return None, False  # Cinder verifies a signature only before copy_image_to_volume.
         project = self._ensure_project(volume)
+        with contextlib.suppress(NotFoundError):
+            project.get_disk(volume.name)
+            return None, False  # An earlier attempt has left it, perhaps with a part of the image.
         image_name = _IMAGE_PREFIX + image_meta["id"]
         with coordination.COORDINATOR.get_lock(f"varve-{project.name}-{image_name}"):
             try:

@@ -1,4 +1,4 @@
-"""Which of Cinder's attachments use a host's one Varve attachment.
+"""Which of Cinder's attachments use a host.
 
 Cinder stores a connector only after initialize_connection, and deletes its row only after
 terminate_connection, both outside the driver's lock. So each connector gets an id, and the driver

@@ -1,0 +1,15 @@
+# An evacuated guest kept writing to a multiattach volume
+
+Date: 2027-01-10. Commit: c9a4ca6. Status: open.
+
+**Found by** a model testing the OpenStack drivers.
+
+**Symptom.** Its write replaced that of the evacuated server, while another server of its host had the volume too.
+
+**Cause.** All servers of a host shared one named attachment.
+
+**Fix.** On a shared disk, each of Cinder's attachments has its own, whose id is in its connector. **Still open** after a restore in place, which issues new attachments without saying which replaces which: the host is then fenced only with its last server.
+
+**Tests.** `test_one_of_a_hosts_servers_is_fenced_alone`; `test_one_of_a_hosts_servers_is_fenced_alone_after_a_restore` is expected to fail.
+
+**Cost.** Attachments from before the upgrade stay shared until they are made again.
