@@ -41,7 +41,8 @@ Task<Status> list_snapshots(meta::MetaStore& meta, std::string disk_name,
                             co_await disk::find_live_or_deleted_disk(meta, std::move(disk_name)));
   VARVE_CO_ASSIGN_OR_RETURN(const auto snapshots,
                             co_await disk::list_snapshots(meta, DiskId{disk.value.id()}));
-  response.mutable_snapshots()->Add(snapshots.begin(), snapshots.end());
+  for (const disk::SnapshotRecord& snapshot : snapshots)
+    disk::update_end_time(*response.add_snapshots() = snapshot, disk.value);
   co_return Status();
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/safety_rule.h"
+#include "meta/forced_recovery.h"
 
 namespace varve::disk {
 
@@ -18,6 +19,13 @@ bool is_hold_active(const RetentionHold& hold, meta::ClusterTime now) {
 }
 
 }  // namespace
+
+Task<Result<ExpiryState>> read_expiry_state(meta::MetaStore& meta, meta::Revision known_revision) {
+  const Status status = co_await meta::check_recovery_is_confirmed(meta, known_revision);
+  if (absl::IsFailedPrecondition(status)) co_return ExpiryState::suspended;
+  VARVE_CO_RETURN_IF_ERROR(status);
+  co_return ExpiryState::active;
+}
 
 void change_retention(DiskRecord& record, Duration retention, WallTime last_timestamp,
                       meta::ClusterTime now) {
@@ -36,14 +44,18 @@ void change_retention(DiskRecord& record, Duration retention, WallTime last_time
   const WallTime end_time = std::max(now.wall_time, last_timestamp) + former_retention;
   hold.set_end_time_ns(std::max(hold.end_time_ns(), end_time.time_since_epoch().count()));
   hold.set_end_uptime_ns(std::max(hold.end_uptime_ns(), (now.uptime + former_retention).count()));
+  hold.set_former_retention_ns(
+      std::max<uint64_t>(hold.former_retention_ns(), former_retention.count()));
 }
 
 void hold_earlier_states(DiskRecord& record) {
   record.mutable_retention_holds()->rbegin()->set_last_timestamp_ns(0);
 }
 
-history::RetentionPolicy get_retention_policy(const DiskRecord& record, meta::ClusterTime now) {
+history::RetentionPolicy get_retention_policy(const DiskRecord& record, meta::ClusterTime now,
+                                              ExpiryState expiry_state) {
   history::RetentionPolicy policy{.duration = Duration(record.settings().retention_ns())};
+  if (expiry_state == ExpiryState::suspended) policy.hold_timestamp = WallTime::min();
   for (const RetentionHold& hold : record.retention_holds()) {
     if (!is_hold_active(hold, now)) continue;
     policy.hold_timestamp =
@@ -52,8 +64,19 @@ history::RetentionPolicy get_retention_policy(const DiskRecord& record, meta::Cl
   return policy;
 }
 
-bool has_active_hold(const DiskRecord& record, meta::ClusterTime now) {
-  return get_retention_policy(record, now).hold_timestamp != WallTime::max();
+bool has_active_hold(const DiskRecord& record, meta::ClusterTime now, ExpiryState expiry_state) {
+  return get_retention_policy(record, now, expiry_state).hold_timestamp != WallTime::max();
+}
+
+WallTime get_retention_end(const DiskRecord& record, WallTime time) {
+  WallTime end_time = time + Duration(record.settings().retention_ns());
+  for (const RetentionHold& hold : record.retention_holds()) {
+    WallTime hold_end_time{Duration(hold.end_time_ns())};
+    if (hold.former_retention_ns() != 0)
+      hold_end_time = std::min(hold_end_time, time + Duration(hold.former_retention_ns()));
+    end_time = std::max(end_time, hold_end_time);
+  }
+  return end_time;
 }
 
 }  // namespace varve::disk

@@ -2,12 +2,16 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/disk_point.h"
+#include "disk/catalog/retention_holds.h"
 #include "history/retention.h"
-#include "meta/transaction_limits.h"
+#include "meta/commit_batcher.h"
 #include "meta/transaction_runner.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 namespace {
+
+constexpr size_t max_concurrent_removal_count = 256;
 
 Status make_unknown_snapshot_error(const DiskRecord& disk, std::string_view name) {
   return make_error(StatusCode::kNotFound, "'{}' has no snapshot named '{}'", disk.name(), name);
@@ -28,17 +32,30 @@ void set_deleted(SnapshotRecord& snapshot, const DiskRecord& disk, meta::Cluster
   snapshot.set_end_uptime_ns(end_uptime_ns);
 }
 
-bool has_expired(const SnapshotRecord& snapshot, meta::ClusterTime now) {
+bool has_expired(SnapshotRecord snapshot, const DiskRecord& disk, meta::ClusterTime now,
+                 ExpiryState expiry_state) {
+  if (!snapshot.is_deleted() || expiry_state == ExpiryState::suspended) return false;
+  update_end_time(snapshot, disk);
   const meta::ClusterTime end_time{WallTime(Duration(snapshot.end_time_ns())),
                                    Duration(snapshot.end_uptime_ns())};
-  return snapshot.is_deleted() && (history::has_expired(end_time, now, {}) ||
-                                   !is_rule_enforced("disk.deleted_snapshot_is_retained"));
+  return history::has_expired(end_time, now, {}) ||
+         !is_rule_enforced("disk.deleted_snapshot_is_retained");
 }
 
 }  // namespace
 
 std::string get_snapshot_key(DiskId disk_id, std::string_view name) {
   return fmt::format("{}{:016x}/{}", snapshot_key_prefix, disk_id, name);
+}
+
+void update_end_time(SnapshotRecord& snapshot, const DiskRecord& disk) {
+  if (!snapshot.is_deleted() || !is_rule_enforced("disk.deleted_snapshot_follows_retention"))
+    return;
+  const WallTime end_time = get_retention_end(disk, WallTime(Duration(snapshot.deleted_at_ns())));
+  const int64_t extension_ns =
+      std::max<int64_t>(end_time.time_since_epoch().count() - snapshot.end_time_ns(), 0);
+  snapshot.set_end_time_ns(snapshot.end_time_ns() + extension_ns);
+  snapshot.set_end_uptime_ns(snapshot.end_uptime_ns() + extension_ns);
 }
 
 Task<Result<std::vector<SnapshotRecord>>> list_snapshots(meta::MetaStore& meta, DiskId disk_id) {
@@ -70,6 +87,8 @@ Task<Result<SnapshotRecord>> find_snapshot(meta::MetaStore& meta, DiskRecord dis
     return snapshot.name() != parsed.name || !parsed.matches(snapshot.id());
   });
   if (snapshots.empty()) co_return make_unknown_snapshot_error(disk, name);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto current_disk, meta::parse_versioned<DiskRecord>(values[0]));
+  for (SnapshotRecord& snapshot : snapshots) update_end_time(snapshot, current_disk.value);
   co_return std::ranges::max(snapshots, {}, [](const SnapshotRecord& snapshot) {
     return std::pair(!snapshot.is_deleted(), snapshot.deleted_at_ns());
   });
@@ -106,21 +125,30 @@ Task<Status> remove_expired_snapshots(meta::MetaStore& meta, meta::ClusterTime n
   if (snapshots.entries.empty()) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult disks,
                             co_await meta.list(disk_key_prefix, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const ExpiryState expiry_state,
+                            co_await read_expiry_state(meta, revision));
   std::vector<meta::Transaction> transactions;
   for (const meta::KeyValue& entry : snapshots.entries) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto snapshot, meta::parse_versioned<SnapshotRecord>(entry));
-    const bool has_disk = std::ranges::binary_search(
-        disks.entries, get_disk_key(DiskId{snapshot.value.disk_id()}), {}, &meta::KeyValue::key);
-    if (has_disk && !has_expired(snapshot.value, now)) continue;
-    if (transactions.empty() ||
-        transactions.back().mutations.size() == meta::max_guarded_operation_count) {
-      transactions.emplace_back();
+    const std::string disk_key = get_disk_key(DiskId{snapshot.value.disk_id()});
+    const auto found = std::ranges::equal_range(disks.entries, disk_key, {}, &meta::KeyValue::key);
+    VersionedDisk disk;
+    if (!found.empty()) {
+      if (!snapshot.value.is_deleted()) continue;
+      VARVE_CO_ASSIGN_OR_RETURN(disk, meta::parse_versioned<DiskRecord>(found.front()));
+      if (!has_expired(snapshot.value, disk.value, now, expiry_state)) continue;
     }
-    transactions.back().remove(entry.key, entry.revision);
+    meta::Transaction& transaction = transactions.emplace_back();
+    transaction.remove(entry.key, entry.revision);
+    // The retention may be raised meanwhile. After a conflict, the next call decides again.
+    if (is_rule_enforced("disk.snapshot_expiry_compares_disk"))
+      transaction.require_revision(disk_key, disk.revision);
   }
-  for (meta::Transaction& transaction : transactions)
-    VARVE_CO_RETURN_IF_ERROR(co_await meta::commit_transaction(meta, {}, std::move(transaction)));
-  co_return Status();
+  meta::CommitBatcher batcher(meta);
+  co_return co_await for_each_concurrently(
+      transactions.size(), max_concurrent_removal_count, [&](size_t index) -> Task<Status> {
+        co_return get_status(co_await batcher.commit(std::move(transactions[index])));
+      });
 }
 
 }  // namespace varve::disk

@@ -11,7 +11,12 @@ inline constexpr const char* snapshot_key_prefix = "snapshots/";
 // A deleted snapshot is stored under the name NAME:ID, which frees NAME.
 std::string get_snapshot_key(DiskId disk_id, std::string_view name);
 
-// Includes the deleted ones, and every change that has completed. Oldest first.
+// A deleted snapshot lasts for the longest retention that its disk has had since the deletion. Its
+// stored end is that of the deletion, and this raises it to the current one.
+void update_end_time(SnapshotRecord& snapshot, const DiskRecord& disk);
+
+// Includes the deleted ones, with their stored ends, and every change that has completed. Oldest
+// first.
 Task<Result<std::vector<SnapshotRecord>>> list_snapshots(meta::MetaStore& meta, DiskId disk_id);
 // name is NAME or NAME:ID. If no live snapshot matches, returns the most recently deleted one.
 Task<Result<SnapshotRecord>> find_snapshot(meta::MetaStore& meta, DiskRecord disk,

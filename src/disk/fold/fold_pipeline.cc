@@ -247,7 +247,7 @@ std::vector<FoldPipeline::DiskFold> FoldPipeline::select_disks(const FoldCut& cu
     const auto disk_cut = cut.disks.find(disk_id);
     const SequenceNumber last_sequence =
         disk_cut != cut.disks.end() ? disk_cut->second.last_sequence : folded_sequence;
-    const history::RetentionPolicy retention = get_retention_policy(disk->record.value, now);
+    const history::RetentionPolicy retention = stream_.get_retention_policy(*disk, now);
     if (last_sequence > folded_sequence || disk->merge.get_finished() ||
         (scope != FoldScope::expiry && has_foldable_detachment(*disk, last_sequence)) ||
         (scope == FoldScope::everything ? disk->history->is_maintenance_due(now, retention)

@@ -37,7 +37,7 @@ Task<Status> HeadPublication::prepare_head(OwnedDisk& disk,
                                 .defers_checkpoint = uses_expiry_reserve_};
   change.merge = co_await take_finished_merge(disk);
   change.now = stream_.context.get_cluster_time();
-  change.retention = get_retention_policy(disk.record.value, change.now);
+  change.retention = stream_.get_retention_policy(disk, change.now);
   PendingHead& head = heads_.at(disk.get_id());
   if (disk.history->has_expired_history(change.now, change.retention))
     head.expiring_change = change;
@@ -50,7 +50,7 @@ bool HeadPublication::has_outdated_expiry(const PendingHead& head) const {
   if (!head.expiring_change) return false;
   const history::RetentionPolicy& applied = head.expiring_change->retention;
   const history::RetentionPolicy current =
-      get_retention_policy(head.disk->record.value, head.expiring_change->now);
+      stream_.get_retention_policy(*head.disk, head.expiring_change->now);
   return current.duration > applied.duration || current.hold_timestamp < applied.hold_timestamp;
 }
 

@@ -28,6 +28,8 @@ constexpr size_t concurrent_stream_divisor = 8;
 constexpr size_t max_concurrent_disk_count = 16;
 constexpr Duration temporary_disk_lifetime = 1h;
 constexpr Duration scan_pause_per_disk = 5ms;
+// begin_pass fails during a suspension, and precedes every change.
+constexpr ExpiryState expiry_state = ExpiryState::active;
 
 // What is common to all disks of one pass.
 struct ExpiryPass {
@@ -42,7 +44,7 @@ struct ExpiryPass {
 // It does not depend on a new head, for which a full store may have no space.
 bool has_deletion_expired(const DiskRecord& record, const history::DiskHead& head,
                           meta::ClusterTime now) {
-  if (!record.is_deleted() || has_active_hold(record, now)) return false;
+  if (!record.is_deleted() || has_active_hold(record, now, expiry_state)) return false;
   Duration retention(record.settings().retention_ns());
   meta::ClusterTime end_time{WallTime(Duration(record.deleted_at_ns())),
                              Duration(record.deleted_at_uptime_ns())};
@@ -95,7 +97,7 @@ Task<Result<Hash>> write_next_head(ServerContext& context, const ExpiryPass& pas
   const meta::ClusterTime now = context.get_cluster_time();
   history::HistoryChange change{.attachments = history.get_head().attachments,
                                 .now = now,
-                                .retention = get_retention_policy(record, now)};
+                                .retention = get_retention_policy(record, now, expiry_state)};
   const Result<Hash> head_hash = co_await write_maintained_head(context, pass, history, change);
   if (!absl::IsResourceExhausted(head_hash.status())) co_return head_hash;
   store::ObjectWriter writer(context.store, pass.gc_epoch);
@@ -213,7 +215,7 @@ Task<bool> has_expired_unowned_history(ServerContext& context, const DiskRecord&
   const meta::ClusterTime now = context.get_cluster_time();
   co_return head.ok() &&
       (has_deletion_expired(record, *head, now) ||
-       history::has_expired_interval(*head, now, get_retention_policy(record, now)));
+       history::has_expired_interval(*head, now, get_retention_policy(record, now, expiry_state)));
 }
 
 // The result is only a hint. The pauses bound the rate of reads from etcd and from the store.

@@ -19,6 +19,10 @@ class RestoreCommit {
       : execution_(execution), intents_(std::move(intents)), held_disks_(intents_.size()) {}
 
   Task<Status> hold_and_commit(bool is_forced) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        expiry_state_, co_await retry_with_backoff(context_.options.operation_timeout, [&](bool) {
+          return read_expiry_state(context_.meta, execution_.get_guard().revision);
+        }));
     MemberHolds holds(execution_.get_server(), execution_.get_id());
     VARVE_CO_RETURN_IF_ERROR(
         co_await execution_.visit_members(intents_.size(), [&](size_t index) -> Task<Status> {
@@ -119,7 +123,7 @@ class RestoreCommit {
     history::HistoryChange change{
         .attachments = history->get_head().attachments,
         .now = now,
-        .retention = get_retention_policy(held_disks_[index].record, now)};
+        .retention = get_retention_policy(held_disks_[index].record, now, expiry_state_)};
     VARVE_CO_ASSIGN_OR_RETURN(change.entries.emplace_back(), co_await make_restore_entry(index));
     VARVE_CO_ASSIGN_OR_RETURN(
         const history::HistoryUpdate update,
@@ -179,6 +183,7 @@ class RestoreCommit {
   ServerContext& context_ = execution_.get_context();
   std::vector<Intent> intents_;
   std::vector<HeldDisk> held_disks_;  // The element of a new disk stays empty.
+  ExpiryState expiry_state_ = ExpiryState::suspended;
   WallTime timestamp_;
 };
 

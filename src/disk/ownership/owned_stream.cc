@@ -8,6 +8,7 @@
 #include "disk/fold/block_encoder.h"
 #include "disk/fold/stored_entries.h"
 #include "disk/state/detachment_log.h"
+#include "meta/forced_recovery.h"
 #include "meta/gc_epoch.h"
 
 namespace varve::disk {
@@ -101,6 +102,7 @@ OwnedStream::OwnedStream(ServerContext& context, std::unique_ptr<log::StreamWrit
     : state_(context, std::move(writer)),
       committer_(std::bind_front(commit_unless_fenced, std::ref(state_))) {
   tasks_.spawn(fetch_gc_epoch());
+  tasks_.spawn(follow_expiry_state());
   tasks_.spawn(follow_log_progress());
   tasks_.spawn(maintain_records());
 }
@@ -243,6 +245,22 @@ Task<> OwnedStream::fetch_gc_epoch() {
     if (values.ok())
       co_return state_.advance_gc_epoch(static_cast<GcEpoch>(values->front().revision));
     co_await sleep_for(1s);
+  }
+}
+
+Task<> OwnedStream::follow_expiry_state() {
+  ServerContext& context = state_.context;
+  while (true) {
+    state_.expiry_state =
+        (co_await read_expiry_state(context.meta, context.membership.get_revision()))
+            .value_or(ExpiryState::suspended);
+    if (state_.expiry_state == ExpiryState::active) co_return;
+    // Unlike that read, a hint costs etcd no write.
+    for (bool is_suspended = true; is_suspended;) {
+      co_await sleep_for(1s);
+      const Result<meta::KeyValue> hint = co_await context.meta.get(meta::unconfirmed_recovery_key);
+      is_suspended = !hint.ok() || hint->exists();
+    }
   }
 }
 

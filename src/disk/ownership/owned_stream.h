@@ -49,6 +49,7 @@ class OwnedStream {
 
  private:
   Task<> fetch_gc_epoch();
+  Task<> follow_expiry_state();
   Task<> follow_log_progress();
   void persist_detachment(OwnedDisk& disk, SessionId id);
   Task<> maintain_records();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "disk/catalog/retention_holds.h"
 #include "disk/state/admission_controller.h"
 #include "disk/state/backlog.h"
 #include "disk/state/server_context.h"
@@ -18,6 +19,11 @@ struct StreamState {
 
   bool writes_stream(StreamId id) const {
     return id == writer->get_id() || (id != StreamId{} && id == copy_stream_id);
+  }
+
+  history::RetentionPolicy get_retention_policy(const OwnedDisk& disk,
+                                                meta::ClusterTime now) const {
+    return disk::get_retention_policy(disk.record.value, now, expiry_state);
   }
 
   // While the result exists, each collection cycle keeps the objects that it has stored.
@@ -40,6 +46,7 @@ struct StreamState {
   MonotonicTime next_stored_write_time = MonotonicTime::min();
   // The stream logs references only to blocks that were put under this epoch; none while unknown.
   std::optional<GcEpoch> gc_epoch;
+  ExpiryState expiry_state = ExpiryState::suspended;  // Also while it is unknown.
   // The payload stripes of which nobody can have sent a locator, and those of which only the
   // running fold can. A fold may discard only the latter.
   std::set<store::StripeId> private_stripe_ids, folding_stripe_ids;

@@ -63,14 +63,15 @@ TEST(RetentionHoldsTest, RepeatedChangesKeepEveryPromiseInABoundedRecordAndWindo
     const meta::ClusterTime now{WallTime(uptime), uptime};
     change_retention(record, long_retention, now.wall_time, now);
     change_retention(record, 1s, now.wall_time, now);
-    const Duration window = now.wall_time - get_retention_policy(record, now).hold_timestamp;
+    const Duration window =
+        now.wall_time - get_retention_policy(record, now, ExpiryState::active).hold_timestamp;
     ASSERT_GE(window, std::min<Duration>(long_retention, uptime - 1h));
     ASSERT_LE(window, 2 * long_retention);
     ASSERT_LT(record.ByteSizeLong(), kibibyte);
   }
-  EXPECT_TRUE(has_active_hold(record, {WallTime(5000h), 1000h}));
-  EXPECT_TRUE(has_active_hold(record, {WallTime(1000h), 5000h}));
-  EXPECT_FALSE(has_active_hold(record, {WallTime(1100h), 1100h}));
+  EXPECT_TRUE(has_active_hold(record, {WallTime(5000h), 1000h}, ExpiryState::active));
+  EXPECT_TRUE(has_active_hold(record, {WallTime(1000h), 5000h}, ExpiryState::active));
+  EXPECT_FALSE(has_active_hold(record, {WallTime(1100h), 1100h}, ExpiryState::active));
 }
 
 }  // namespace
