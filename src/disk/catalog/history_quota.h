@@ -2,7 +2,7 @@
 
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/project_record.pb.h"
-#include "history/disk_head.h"
+#include "history/history_queries.h"
 
 // The quota on a project's history. The controller sums what the project retains, and publishes a
 // HistoryVerdict while that is too much. Each owner applies its cached copy to its own disks, so no
@@ -15,9 +15,22 @@ std::string get_history_verdict_key(std::string_view project_name);
 
 // What the retained entries have written, before deduplication and compression.
 uint64_t count_history_bytes(const history::DiskHead& head);
+// Returns the totals after the entry at sequence, which is in the window of head.
+Task<Result<history::WriteTotals>> read_totals(history::HistoryContext& context,
+                                               const history::DiskHead& head,
+                                               SequenceNumber sequence);
 // The difference of two results bounds the data that the entries in between have replaced.
 uint64_t count_changed_bytes(const history::WriteTotals& totals);
-// Bounds the data that only the snapshots from before the disk's oldest state retain.
+// Returns the fields of a RestoredState that depend only on the state at sequence of head, which is
+// checkpoint.
+Task<Result<RestoredState>> describe_restored_state(history::HistoryContext& context,
+                                                    const history::DiskHead& head,
+                                                    SequenceNumber sequence,
+                                                    const history::Checkpoint& checkpoint);
+// Adds state to the bounded list of disk, and drops the states whose restores have expired.
+void add_restored_state(DiskRecord& disk, RestoredState state, SequenceNumber oldest_sequence);
+// Bounds the data that only the snapshots and the restored states from before the disk's oldest
+// state retain.
 uint64_t estimate_snapshot_bytes(std::vector<SnapshotRecord> snapshots, const DiskRecord& disk,
                                  uint64_t oldest_sequence, uint64_t oldest_changed_bytes);
 
@@ -27,9 +40,9 @@ std::optional<HistoryVerdict> compute_history_verdict(const Quota& quota,
 bool is_restricted_by(const HistoryVerdict& verdict, const DiskRecord& disk,
                       const history::DiskHead& head, WallTime now);
 
-// Updates disk for the restore in place that has just led to position. While the project has a
-// verdict, the disk gets an allowance of its size, unless it has had one within its retention.
-Task<> record_restore(meta::MetaStore& meta, DiskRecord& disk, history::HistoryPosition position,
-                      WallTime now);
+// Returns the allowance of disk after the restore in place that has led to new_head. While the
+// project has a verdict, the disk gets one of its size, unless it has had one within its retention.
+Task<HistoryAllowance> compute_history_allowance(meta::MetaStore& meta, const DiskRecord& disk,
+                                                 const history::DiskHead& new_head, WallTime now);
 
 }  // namespace varve::disk

@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/attachment_ids.h"
+#include "disk/catalog/restore_change.h"
 #include "meta/transaction_runner.h"
 
 namespace varve::disk {
@@ -23,9 +24,7 @@ void revoke_attachments(DiskRecord& record) {
 
 void apply_intent(DiskRecord& record, const Intent& intent) {
   record.set_head(intent.disk().head());
-  change_size(record, intent.disk().size_bytes());
-  record.set_last_restore_sequence(intent.disk().last_restore_sequence());
-  *record.mutable_history_allowance() = intent.disk().history_allowance();
+  apply_restore_change(record, intent.disk());
   record.set_epoch(record.epoch() + 1);
   record.clear_fenced_streams();
   record.clear_stored_entries();

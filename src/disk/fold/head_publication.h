@@ -25,6 +25,10 @@ class HeadPublication {
   // Stores the head that results from entries, and from the disk's finished merge if it has one.
   Task<Status> prepare_head(OwnedDisk& disk, std::vector<history::HistoryEntry> entries,
                             history::AttachmentState attachments);
+  // Precondition: prepare_head has succeeded for disk. The commit may cancel the head's expiry.
+  const history::DiskHead& get_prepared_head(const OwnedDisk& disk) const {
+    return heads_.at(disk.get_id()).update->head;
+  }
   // Publishes the stream's table together with transaction, and installs the heads. Returns the
   // revision. After an error nothing was published, unless the stream is fenced.
   Task<Result<meta::Revision>> commit(BatchNumber folded_through, meta::Transaction transaction);

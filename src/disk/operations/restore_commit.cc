@@ -2,7 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/groups.h"
-#include "disk/catalog/history_quota.h"
+#include "disk/catalog/restore_change.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/catalog/retry.h"
 #include "disk/operations/member_holds.h"
@@ -104,7 +104,6 @@ class RestoreCommit {
   // Like a floor, another member's timestamps can be far ahead of the clock. A time in between is
   // then ambiguous for this disk too.
   void set_floor_lead(DiskRecord& change, const HeldDisk& disk, WallTime now) const {
-    change.clear_floor_leads();
     const WallTime first_time = std::max(now, disk.last_timestamp);
     if (timestamp_ <= first_time + meta::max_clock_error) return;
     FloorLead& lead = *change.add_floor_leads();
@@ -128,16 +127,16 @@ class RestoreCommit {
     VARVE_CO_ASSIGN_OR_RETURN(
         const history::HistoryUpdate update,
         convert_missing_to_conflict(co_await history->prepare_update(std::move(change), writer)));
-    intent.mutable_disk()->set_head(serialize_hash(update.head_hash));
-    intent.mutable_disk()->set_size_bytes(update.head.size_bytes);
-    intent.mutable_disk()->set_oldest_valid_attachment_id(
-        get_value(update.head.attachments.fence.attachment_id));
-    set_floor_lead(*intent.mutable_disk(), held_disks_[index], now.wall_time);
-    DiskRecord record = held_disks_[index].record;
-    record.set_size_bytes(update.head.size_bytes);
-    co_await record_restore(context_.meta, record, update.head.get_last_position(), now.wall_time);
-    intent.mutable_disk()->set_last_restore_sequence(record.last_restore_sequence());
-    *intent.mutable_disk()->mutable_history_allowance() = record.history_allowance();
+    const DiskRecord& record = held_disks_[index].record;
+    DiskRecord result = co_await make_restore_change(context_.meta, record, update.head,
+                                                     history->get_head().oldest_sequence,
+                                                     intent.source_state(), now.wall_time);
+    result.set_id(record.id());
+    result.set_name(record.name());
+    result.set_head(serialize_hash(update.head_hash));
+    result.set_oldest_valid_attachment_id(get_value(update.head.attachments.fence.attachment_id));
+    set_floor_lead(result, held_disks_[index], now.wall_time);
+    *intent.mutable_disk() = std::move(result);
     co_return co_await writer.flush_if_full();
   }
 

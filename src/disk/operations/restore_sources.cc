@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "disk/catalog/groups.h"
+#include "disk/catalog/history_quota.h"
 #include "disk/catalog/quota.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
@@ -227,6 +228,11 @@ class SourceReader {
                               convert_missing_to_conflict(co_await history::write_checkpoint_at(
                                   context_.history, version.head, version.sequence, writer)));
     const uint64_t size_bytes = checkpoint.size_bytes;
+    if (!intent.is_creation()) {
+      VARVE_CO_ASSIGN_OR_RETURN(*intent.mutable_source_state(),
+                                convert_missing_to_conflict(co_await describe_restored_state(
+                                    context_.history, version.head, version.sequence, checkpoint)));
+    }
     VARVE_CO_ASSIGN_OR_RETURN(const Hash head_hash,
                               co_await history::create_disk_head(
                                   context_.history, std::move(checkpoint), creation_time_, writer));

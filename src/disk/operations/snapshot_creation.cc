@@ -9,7 +9,6 @@
 #include "disk/operations/cut.h"
 #include "disk/operations/disk_activity.h"
 #include "disk/operations/fold_reserve.h"
-#include "history/history_index.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "meta/transaction_runner.h"
@@ -42,24 +41,6 @@ Task<Status> check_can_add_snapshot(ServerContext& context, const DiskRecord& di
                        "'{}' has {} snapshots, which is the limit; a deleted one counts until the "
                        "disk's retention has passed",
                        disk.name(), snapshots.size());
-}
-
-Task<Result<history::WriteTotals>> read_totals(history::HistoryContext& context,
-                                               const ResolvedVersion& version) {
-  constexpr uint64_t max_step_entry_count = 4096;
-  if (version.sequence == version.head.last_sequence) co_return version.head.totals;
-  VARVE_CO_ASSIGN_OR_RETURN(const auto interval, co_await history::find_interval(
-                                                     context, version.head, version.sequence));
-  history::HistoryPosition position = interval->start;
-  while (position.sequence < version.sequence) {
-    const uint64_t entry_count = get_value(version.sequence) - get_value(position.sequence);
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const auto entries,
-        co_await history::read_history_entries(context, version.head, get_next(position.sequence),
-                                               std::min(entry_count, max_step_entry_count)));
-    for (const history::HistoryEntry& entry : entries) position.advance(entry);
-  }
-  co_return position.totals;
 }
 
 // The snapshots that one command creates. They share their id.
@@ -107,9 +88,9 @@ class SnapshotSet {
                               convert_missing_to_conflict(co_await history::write_checkpoint_at(
                                   context_.history, version.head, version.sequence, writer)));
     interval.start.sequence = version.sequence;
-    VARVE_CO_ASSIGN_OR_RETURN(
-        interval.start.totals,
-        convert_missing_to_conflict(co_await read_totals(context_.history, version)));
+    VARVE_CO_ASSIGN_OR_RETURN(interval.start.totals,
+                              convert_missing_to_conflict(co_await read_totals(
+                                  context_.history, version.head, version.sequence)));
     interval.start.timestamp = WallTime(Duration(common_fields_.created_at_ns()));
     head.size_bytes = interval.checkpoint.size_bytes;
     head.set_last_position(interval.start);

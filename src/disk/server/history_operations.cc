@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/history_quota.h"
+#include "disk/catalog/restore_change.h"
 #include "disk/compat/fenced_direct_clients.h"
 #include "disk/state/attachment_rules.h"
 #include "history/history_queries.h"
@@ -20,7 +21,7 @@ struct NewEntries {
   std::vector<history::HistoryEntry> entries;  // Without sequence numbers and timestamps.
   uint64_t size_bytes = 0;                     // Of the disk afterwards.
   bool fences_attachments = false;
-  bool is_restore = false;
+  std::optional<RestoredState> restored_state = {};  // Only of a restore.
 };
 
 // ObjectStore::retain also returns kNotFound while the holders of an object are unreachable. The
@@ -57,15 +58,18 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::Operati
       co_await publication.prepare_head(disk, std::move(change.entries), std::move(attachments)));
 
   DiskRecord record = disk.record.value;
-  change_size(record, change.size_bytes);
-  if (change.is_restore) {
-    co_await record_restore(state.context.meta, record,
-                            {sequence, timestamp, disk.history->get_head().totals},
-                            state.context.get_cluster_time().wall_time);
+  if (change.restored_state) {
+    apply_restore_change(
+        record, co_await make_restore_change(
+                    state.context.meta, record, publication.get_prepared_head(disk),
+                    disk.history->get_head().oldest_sequence, *std::move(change.restored_state),
+                    state.context.get_cluster_time().wall_time));
     replace_named_attachments(record, disk.attachments.get_state().fence.attachment_id,
                               [&] { return disk.attachments.allocate_id(); });
+  } else {
+    change_size(record, change.size_bytes);
+    extend_direct_client_fence(record, disk.unfolded.get_last_sequence(), sequence);
   }
-  extend_direct_client_fence(record, disk.unfolded.get_last_sequence(), sequence);
   meta::Transaction transaction;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   guard.add_comparison(transaction);
@@ -104,10 +108,13 @@ Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber s
                           meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(
       stream, disk, guard, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
+        history::HistoryContext& context = stream.get_state().context.history;
+        const history::DiskHead& head = disk.history->get_head();
         VARVE_CO_ASSIGN_OR_RETURN(
             history::Checkpoint checkpoint,
-            co_await history::write_checkpoint_at(stream.get_state().context.history,
-                                                  disk.history->get_head(), sequence, writer));
+            co_await history::write_checkpoint_at(context, head, sequence, writer));
+        VARVE_CO_ASSIGN_OR_RETURN(RestoredState state, co_await describe_restored_state(
+                                                           context, head, sequence, checkpoint));
         const uint64_t size_bytes = checkpoint.size_bytes;
         const history::HistoryEntry entry{
             .operation = Operation::restore,
@@ -117,7 +124,7 @@ Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber s
         co_return NewEntries{{entry},
                              size_bytes,
                              is_rule_enforced("disk.restore_fences_attachments"),
-                             /*is_restore=*/true};
+                             std::move(state)};
       }));
   co_return Status();
 }
