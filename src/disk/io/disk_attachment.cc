@@ -243,6 +243,14 @@ class DiskAttachment final : public ReadingAttachment {
  private:
   const history::BlockMap& get_block_map() const override { return disk_.history->get_block_map(); }
   Status get_close_reason() const override { return state_.close_reason; }
+  // A session that only a newer one of its attachment has fenced can still read.
+  Status check_is_not_revoked() const override {
+    if (!disk_.attachments.is_revoked(rank_.attachment_id) ||
+        !is_rule_enforced("disk.revoked_attachment_reads_nothing")) {
+      return {};
+    }
+    return make_fenced_error(disk_);
+  }
 
   // Each request delays the next one by its cost. A trim can add a block to the history too.
   Task<> wait_for_history_quota(uint64_t payload_size) {

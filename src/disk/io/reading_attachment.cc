@@ -51,10 +51,13 @@ Task<Result<T>> ReadingAttachment::retry_request(
   reader_.begin_read();
   const absl::Cleanup end_read = [this] { reader_.end_read(); };
   for (int missing_object_count = 0;;) {
-    VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
     VARVE_CO_RETURN_IF_ERROR(get_close_reason());
+    VARVE_CO_RETURN_IF_ERROR(check_is_not_revoked());
+    VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
     Result<T> result =
         co_await (this->*attempt)(ByteRange::from_length(offset, length), arguments...);
+    // The attempt may have waited, and then have chosen a version from after the revocation.
+    VARVE_CO_RETURN_IF_ERROR(check_is_not_revoked());
     if (result.ok()) co_return result;
     // A version that was overwritten and collected during the attempt is missing only once.
     const bool is_missing = absl::IsNotFound(result.status()) || absl::IsDataLoss(result.status());
@@ -118,6 +121,7 @@ Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allo
 }
 
 Task<Status> ReadingAttachment::prefetch(uint64_t offset, uint64_t length) {
+  VARVE_CO_RETURN_IF_ERROR(check_is_not_revoked());
   VARVE_CO_RETURN_IF_ERROR(check_range(offset, length));
   const ByteRange range = ByteRange::from_length(offset, length);
   (co_await prefetch_range(store_, get_block_map(), range)).IgnoreError();
