@@ -4,7 +4,11 @@ namespace varve::history {
 namespace {
 
 // Precedes each of the optional fields that end a head, from cluster version 3 on.
-enum class FieldTag : uint64_t { fence_session_id = 1, last_unordered_timestamp = 2 };
+enum class FieldTag : uint64_t {
+  fence_session_id = 1,
+  last_unordered_timestamp = 2,
+  joined_writer = 3,  // Once per writer, from cluster version 4 on.
+};
 
 void read_optional_field(ByteReader& reader, DiskHead& head) {
   switch (FieldTag{reader.read_varint()}) {
@@ -14,6 +18,11 @@ void read_optional_field(ByteReader& reader, DiskHead& head) {
     case FieldTag::last_unordered_timestamp:
       head.last_unordered_timestamp = read_time(reader);
       return;
+    case FieldTag::joined_writer: {
+      const SessionId id{reader.read_varint()};
+      head.attachments.joined_attachment_ids[id] = AttachmentId{reader.read_varint()};
+      return;
+    }
   }
   reader.invalidate();
 }
@@ -98,6 +107,11 @@ Buffer DiskHead::encode() const {
   if (last_unordered_timestamp) {
     writer.write_varint(get_value(FieldTag::last_unordered_timestamp));
     write_time(writer, *last_unordered_timestamp);
+  }
+  for (const auto& [session_id, attachment_id] : attachments.joined_attachment_ids) {
+    writer.write_varint(get_value(FieldTag::joined_writer));
+    writer.write_varint(get_value(session_id));
+    writer.write_varint(get_value(attachment_id));
   }
   return writer.to_buffer();
 }

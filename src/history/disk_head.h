@@ -24,6 +24,8 @@ struct AttachmentState {
   // The last applied request number of each writer that is neither fenced nor detached; zero if it
   // does not number its requests.
   std::map<SessionId, uint64_t> last_request_numbers;
+  // The attachments of those writers of a shared disk that have joined one. From cluster version 4.
+  std::map<SessionId, AttachmentId> joined_attachment_ids = {};
 
   bool operator==(const AttachmentState&) const = default;
 };

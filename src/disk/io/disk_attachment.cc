@@ -154,8 +154,9 @@ class DiskAttachment final : public ReadingAttachment {
     const log::EntryHeader header{
         .operation = request.operation,
         .session_id = id,
-        .joined_attachment_id = get_joined_attachment_id(disk_.attachments.get_state(), rank_,
-                                                         disk_.get_settings().is_shared()),
+        .joined_attachment_id = get_joined_attachment_id(
+            disk_.attachments.get_state(), rank_, disk_.get_settings().is_shared(),
+            stream_.context.membership.get_cluster_version()),
         .request_number = request.request_number,
         .offset = request.offset,
         .length = request.length,

@@ -95,19 +95,35 @@ bool is_request_applied(const history::AttachmentState& state, SessionId id,
 
 void raise_fence(history::AttachmentState& state, SessionRank fence) {
   if (fence <= state.fence) return;
-  std::erase_if(state.last_request_numbers, [&](const auto& writer) {
+  const auto is_fenced = [&](const auto& writer) {
     const bool is_former_fence = writer.first == state.fence.session_id;
     return is_former_fence || writer.first < fence.session_id;
-  });
+  };
+  std::erase_if(state.last_request_numbers, is_fenced);
+  std::erase_if(state.joined_attachment_ids, is_fenced);
   state.fence = fence;
 }
 
 AttachmentId get_joined_attachment_id(const history::AttachmentState& state, SessionRank rank,
-                                      bool is_disk_shared) {
-  const bool raises_fence = !is_disk_shared && rank != state.fence;
-  return raises_fence && rank.is_joined() && is_rule_enforced("disk.fence_orders_attachments")
+                                      bool is_disk_shared, meta::ClusterVersion cluster_version) {
+  const bool is_recorded = is_disk_shared
+                               ? cluster_version >= meta::ClusterVersion::v4 &&
+                                     is_rule_enforced("disk.shared_writer_records_attachment")
+                               : is_rule_enforced("disk.fence_orders_attachments");
+  return is_recorded && get_attachment_id(state, rank.session_id) != rank.attachment_id
              ? rank.attachment_id
              : AttachmentId{};
+}
+
+AttachmentId get_attachment_id(const history::AttachmentState& state, SessionId id) {
+  if (id == state.fence.session_id) return state.fence.attachment_id;
+  const auto joined = state.joined_attachment_ids.find(id);
+  return joined != state.joined_attachment_ids.end() ? joined->second : AttachmentId{get_value(id)};
+}
+
+void forget_writer(history::AttachmentState& state, SessionId id) {
+  state.last_request_numbers.erase(id);
+  state.joined_attachment_ids.erase(id);
 }
 
 void record_entry(history::AttachmentState& state, const log::EntryHeader& entry,
@@ -123,11 +139,13 @@ void record_entry(history::AttachmentState& state, const log::EntryHeader& entry
   auto& numbers = state.last_request_numbers;
   uint64_t& last_number = numbers[entry.session_id];
   last_number = std::max(last_number, entry.request_number);
+  if (is_disk_shared && entry.joined_attachment_id != AttachmentId{})
+    state.joined_attachment_ids[entry.session_id] = entry.joined_attachment_id;
   if (numbers.size() <= max_numbered_attachment_count) return;
   const auto unnumbered =
       std::ranges::find_if(numbers, [](const auto& writer) { return writer.second == 0; });
   if (unnumbered != numbers.end()) {
-    numbers.erase(unnumbered);
+    forget_writer(state, unnumbered->first);
   } else {
     raise_fence(state, make_first_rank(get_next(numbers.begin()->first)));
   }
@@ -135,8 +153,7 @@ void record_entry(history::AttachmentState& state, const log::EntryHeader& entry
 
 void record_detachment(history::AttachmentState& state, SessionId id,
                        uint64_t last_request_number) {
-  if (get_last_request_number(state, id) == last_request_number)
-    state.last_request_numbers.erase(id);
+  if (get_last_request_number(state, id) == last_request_number) forget_writer(state, id);
 }
 
 }  // namespace varve::disk

@@ -3,6 +3,7 @@
 #include "disk/catalog/attachment_ids.h"
 #include "history/disk_head.h"
 #include "log/entry.h"
+#include "meta/cluster/cluster_version.h"
 
 // How entries change a disk's AttachmentState. The owner applies the rules when it sequences an
 // entry, the fold when it writes a head, and a new owner to the entries that it recovers.
@@ -50,7 +51,10 @@ bool is_request_applied(const history::AttachmentState& state, SessionId id,
 void raise_fence(history::AttachmentState& state, SessionRank fence);
 // Returns EntryHeader::joined_attachment_id for the next entry of the session with rank.
 AttachmentId get_joined_attachment_id(const history::AttachmentState& state, SessionRank rank,
-                                      bool is_disk_shared);
+                                      bool is_disk_shared, meta::ClusterVersion cluster_version);
+// Returns the attachment of the writer id.
+AttachmentId get_attachment_id(const history::AttachmentState& state, SessionId id);
+void forget_writer(history::AttachmentState& state, SessionId id);
 void record_entry(history::AttachmentState& state, const log::EntryHeader& entry,
                   bool is_disk_shared);
 // Forgets the writer id if last_request_number is that of its last entry. So a detachment may be

@@ -54,11 +54,9 @@ void AttachmentTable::remove(SessionId id, const OpenSession& session, Monotonic
 
 void AttachmentTable::end_sessions(AttachmentId id, const Status& reason) {
   for (const auto& [session_id, session] : open_) {
-    if (session->attachment_id != id) continue;
-    close(*session, reason);
-    detach(session_id);
+    if (session->attachment_id == id) close(*session, reason);
   }
-  if (state_.fence.attachment_id == id) detach(state_.fence.session_id);
+  for (const SessionId writer_id : list_writers_in(id)) detach(writer_id);
 }
 
 void AttachmentTable::close_all(const Status& reason) {
@@ -91,6 +89,7 @@ void AttachmentTable::record_entry(const log::EntryHeader& entry, bool is_disk_s
 
 void AttachmentTable::detach(SessionId id) {
   const auto writer = state_.last_request_numbers.extract(id);
+  forget_writer(state_, id);
   if (writer.empty() || !is_rule_enforced("disk.record_detachments")) return;
   detachments_[id] = {writer.mapped(), last_writer_sequence_};
   if (handle_detachment_) handle_detachment_(id);
@@ -133,13 +132,16 @@ bool AttachmentTable::has_writer() const {
   });
 }
 
-bool AttachmentTable::has_writer_in(AttachmentId id) const {
-  if (state_.fence.attachment_id == id &&
-      state_.last_request_numbers.contains(state_.fence.session_id))
-    return true;
-  return std::ranges::any_of(open_, [&](const auto& entry) {
-    return entry.second->attachment_id == id && state_.last_request_numbers.contains(entry.first);
-  });
+std::vector<SessionId> AttachmentTable::list_writers_in(AttachmentId id) const {
+  std::vector<SessionId> writer_ids;
+  for (const auto& [writer_id, last_request_number] : state_.last_request_numbers) {
+    // Before cluster version 4, no entry of a shared disk named its writer's attachment.
+    const auto open = open_.find(writer_id);
+    const AttachmentId attachment_id =
+        open != open_.end() ? open->second->attachment_id : get_attachment_id(state_, writer_id);
+    if (attachment_id == id) writer_ids.push_back(writer_id);
+  }
+  return writer_ids;
 }
 
 void AttachmentTable::close(OpenSession& session, const Status& reason) {

@@ -61,7 +61,7 @@ class AttachmentTable {
   void add(SessionId id, OpenSession& session);
   void remove(SessionId id, const OpenSession& session, MonotonicTime now);
   void close_all(const Status& reason);
-  // Closes and detaches the open sessions of an attachment.
+  // Closes the open sessions of an attachment, and detaches all of its writers.
   void end_sessions(AttachmentId id, const Status& reason);
   const std::map<SessionId, OpenSession*>& get_open() const { return open_; }
   bool empty() const { return open_.empty(); }
@@ -105,8 +105,7 @@ class AttachmentTable {
   IntrusiveList<RunningProbe>& get_running_probes() { return running_probes_; }
   // True if a session has written, under any owner, and is neither fenced nor detached.
   bool has_writer() const;
-  // On a shared disk, only open sessions count.
-  bool has_writer_in(AttachmentId id) const;
+  bool has_writer_in(AttachmentId id) const { return !list_writers_in(id).empty(); }
 
   // True while `disk attach` commits the record.
   bool is_attaching() const { return is_attaching_; }
@@ -122,6 +121,7 @@ class AttachmentTable {
   bool expects_resumption(MonotonicTime now) const { return now < resumption_deadline_; }
 
  private:
+  std::vector<SessionId> list_writers_in(AttachmentId id) const;
   void close(OpenSession& session, const Status& reason);
 
   DiskEpoch epoch_;
