@@ -252,6 +252,7 @@ v1::Snapshot present_snapshot(const disk::SnapshotRecord& snapshot) {
   result.set_sequence(snapshot.sequence());
   result.set_size_bytes(snapshot.size_bytes());
   result.set_created_at(format_time_ns(snapshot.created_at_ns()));
+  result.set_may_be_unordered(snapshot.may_be_unordered());
   if (snapshot.is_deleted()) {
     result.set_deleted_at(format_time_ns(snapshot.deleted_at_ns()));
     result.set_retained_until(format_time_ns(snapshot.end_time_ns()));

@@ -124,6 +124,10 @@ void warn_of_unordered_members(const disk::OperationResult& result, bool is_json
   for (const disk::MemberResult& member : result.members()) {
     if (member.may_be_unordered()) names.push_back(member.name());
   }
+  warn_of_unordered_disks(names, is_json);
+}
+
+void warn_of_unordered_disks(const std::vector<std::string>& names, bool is_json) {
   if (names.empty()) return;
   print_warning(
       is_json, fmt::format("'{}'{} had writes that no gateway's socket ordered, so the disks agree "

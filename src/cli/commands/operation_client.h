@@ -20,7 +20,8 @@ Task<Result<disk::OperationReport>> read_operation(Session& session, std::string
 Json convert_to_json(const Session& session, const disk::MemberResult& member);
 // Returns one line per member, and the command that undoes the restores in place.
 std::string format_operation_result(const disk::OperationResult& result);
-// Warns of the members whose common time holds only within the clock error.
+// These warn of the disks whose common time holds only within the clock error.
+void warn_of_unordered_disks(const std::vector<std::string>& names, bool is_json);
 void warn_of_unordered_members(const disk::OperationResult& result, bool is_json);
 
 }  // namespace varve::cli

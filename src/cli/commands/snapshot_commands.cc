@@ -79,6 +79,11 @@ Task<Status> run_group_snapshot(Session& session, const SnapshotArguments& argum
   VARVE_CO_ASSIGN_OR_RETURN(
       const admin::ChangeResponse response,
       co_await run_with_progress("Creating the snapshots", session.admin.apply_change(change)));
+  std::vector<std::string> unordered_names;
+  for (const disk::SnapshotRecord& snapshot : response.snapshots()) {
+    if (snapshot.may_be_unordered()) unordered_names.push_back(snapshot.disk_name());
+  }
+  warn_of_unordered_disks(unordered_names, session.is_json);
   if (session.is_json) {
     print_json(
         api::convert_to_json(api::present_group_snapshot(arguments.source.name(), response)));

@@ -60,14 +60,16 @@ std::vector<AmbiguousInterval> list_ambiguous_intervals(
 }
 
 Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
-                                                                      DiskId disk_id,
+                                                                      const DiskRecord& disk,
                                                                       DiskPoint point) {
+  std::vector<AmbiguousInterval> intervals = list_ambiguous_intervals(disk.floor_leads(), point);
   const auto* time = std::get_if<WallTime>(&point);
-  if (time == nullptr || !is_rule_enforced("disk.refuse_ambiguous_time"))
-    co_return std::vector<AmbiguousInterval>();
+  if (time == nullptr || !is_rule_enforced("disk.refuse_ambiguous_time")) co_return intervals;
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ClockErrorRecord errors,
                             co_await meta::read_clock_errors(meta));
-  co_return list_ambiguous_intervals(errors, disk_id, *time);
+  std::ranges::copy(list_ambiguous_intervals(errors, DiskId{disk.id()}, *time),
+                    std::back_inserter(intervals));
+  co_return intervals;
 }
 
 Task<Status> check_time_is_unambiguous(history::HistoryContext& history, history::DiskHead head,

@@ -23,9 +23,10 @@ std::vector<AmbiguousInterval> list_ambiguous_intervals(const meta::ClockErrorRe
 std::vector<AmbiguousInterval> list_ambiguous_intervals(
     const google::protobuf::RepeatedPtrField<FloorLead>& leads, DiskPoint point);
 
-// Returns those of one disk; none, without a request to etcd, unless point is a time.
+// Returns those of the clock errors and of the floor leads of disk; none, without a request to
+// etcd, unless point is a time.
 Task<Result<std::vector<AmbiguousInterval>>> read_ambiguous_intervals(meta::MetaStore& meta,
-                                                                      DiskId disk_id,
+                                                                      const DiskRecord& disk,
                                                                       DiskPoint point);
 
 // Returns kFailedPrecondition if head, of the disk name, has an entry in one of intervals.

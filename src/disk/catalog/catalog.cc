@@ -83,6 +83,15 @@ Task<Result<std::vector<meta::KeyValue>>> read_current_values(meta::MetaStore& m
   co_return values;
 }
 
+void inherit_from_source(DiskRecord& disk, const DiskRecord& source) {
+  disk.set_source_image_id(source.is_image() ? source.id() : source.source_image_id());
+  if (disk.is_image()) return;
+  DiskSettings& settings = *disk.mutable_settings();
+  if (settings.max_iops() == 0) settings.set_max_iops(source.settings().max_iops());
+  if (settings.max_bytes_per_second() == 0)
+    settings.set_max_bytes_per_second(source.settings().max_bytes_per_second());
+}
+
 void change_size(DiskRecord& record, uint64_t size_bytes) {
   if (size_bytes < record.size_bytes())
     record.set_former_size_bytes(std::max(record.former_size_bytes(), record.size_bytes()));

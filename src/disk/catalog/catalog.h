@@ -64,6 +64,8 @@ Task<Result<DiskRecord>> find_writable_disk(meta::MetaStore& meta, std::string n
 Task<Result<VersionedDisk>> find_deleted_disk(meta::MetaStore& meta, std::string name);
 Task<Result<VersionedDisk>> find_live_or_deleted_disk(meta::MetaStore& meta, std::string name);
 
+// Gives a clone the image of source, and the rate limits of source that it does not set itself.
+void inherit_from_source(DiskRecord& disk, const DiskRecord& source);
 // For a restore in place, which can shrink the disk.
 void change_size(DiskRecord& record, uint64_t size_bytes);
 

@@ -22,13 +22,24 @@ void revoke_attachments(DiskRecord& record) {
   record.set_first_writable_epoch(record.epoch());
 }
 
+// Merges lead with those that reach it, so that repeated restores do not grow the list.
+void add_floor_lead(DiskRecord& record, FloorLead lead) {
+  auto& leads = *record.mutable_floor_leads();
+  for (; !leads.empty() && leads.rbegin()->last_time_ns() >= lead.first_time_ns();
+       leads.RemoveLast()) {
+    lead.set_first_time_ns(std::min(lead.first_time_ns(), leads.rbegin()->first_time_ns()));
+    lead.set_last_time_ns(std::max(lead.last_time_ns(), leads.rbegin()->last_time_ns()));
+  }
+  *leads.Add() = std::move(lead);
+}
+
 void apply_intent(DiskRecord& record, const Intent& intent) {
   record.set_head(intent.disk().head());
   apply_restore_change(record, intent.disk());
   record.set_epoch(record.epoch() + 1);
   record.clear_fenced_streams();
   record.clear_stored_entries();
-  record.mutable_floor_leads()->MergeFrom(intent.disk().floor_leads());
+  for (const FloorLead& lead : intent.disk().floor_leads()) add_floor_lead(record, lead);
   // An attachment that a newer one's write has revoked, which only the head records, gets no
   // successor.
   record.set_oldest_valid_attachment_id(

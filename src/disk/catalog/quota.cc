@@ -223,14 +223,6 @@ Status check_max_bytes_per_second(const ProjectRecord& project, uint64_t max_byt
                     project.quota().max_bytes_per_second());
 }
 
-void inherit_limits(DiskRecord& disk, const DiskRecord& source) {
-  if (disk.is_image()) return;
-  DiskSettings& settings = *disk.mutable_settings();
-  if (settings.max_iops() == 0) settings.set_max_iops(source.settings().max_iops());
-  if (settings.max_bytes_per_second() == 0)
-    settings.set_max_bytes_per_second(source.settings().max_bytes_per_second());
-}
-
 void fit_rate_limits(DiskRecord& disk, const Quota& quota) {
   if (disk.is_image()) return;
   DiskSettings& settings = *disk.mutable_settings();

@@ -26,8 +26,6 @@ inline constexpr uint64_t min_deleted_disk_limit = 10'000;
 Status check_retention(const ProjectRecord& project, uint64_t retention_ns);
 Status check_max_iops(const ProjectRecord& project, uint64_t max_iops);
 Status check_max_bytes_per_second(const ProjectRecord& project, uint64_t max_bytes_per_second);
-// Gives the new disk the rate limits of source that it does not set itself.
-void inherit_limits(DiskRecord& disk, const DiskRecord& source);
 // These lower settings to the quota. The retention is lowered only for a new disk.
 void fit_rate_limits(DiskRecord& disk, const Quota& quota);
 void fit_settings(DiskRecord& disk, const Quota& quota);

@@ -119,9 +119,7 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
                             co_await find_disk(context_.meta, source->name));
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
                             co_await server_.resolve_version(origin.value, source->point));
-  inherit_limits(creation.record, origin.value);
-  creation.record.set_source_image_id(origin.value.is_image() ? origin.value.id()
-                                                              : origin.value.source_image_id());
+  inherit_from_source(creation.record, origin.value);
   // The staging disk of an import has the image's share of the quota.
   disk.replaces_source |= disk.is_image && origin.value.is_temporary() &&
                           get_project_name(origin.value.name()) == get_project_name(disk.name);

@@ -45,8 +45,8 @@ Task<Result<SequenceNumber>> resolve_first_sequence(ServerContext& context,
 // Returns kFailedPrecondition if first is a time that is ambiguous in the history of version.
 Task<Status> check_range_start(ServerContext& context, const ResolvedVersion& version,
                                DiskPoint first) {
-  VARVE_CO_ASSIGN_OR_RETURN(auto intervals, co_await read_ambiguous_intervals(
-                                                context.meta, DiskId{version.record.id()}, first));
+  VARVE_CO_ASSIGN_OR_RETURN(auto intervals,
+                            co_await read_ambiguous_intervals(context.meta, version.record, first));
   co_return co_await check_time_is_unambiguous(context.history, version.head, version.record.name(),
                                                std::move(intervals));
 }

@@ -1,5 +1,6 @@
 #include "disk/operations/member_holds.h"
 
+#include "base/safety_rule.h"
 #include "disk/catalog/retry.h"
 #include "disk/operations/disk_deletion.h"
 #include "runtime/combinators.h"
@@ -38,13 +39,19 @@ Task<Status> MemberHolds::commit(meta::Transaction transaction, const meta::Oper
   co_return result.is_applied ? Status() : make_conflict();
 }
 
-// To wait instead would deadlock two operations that share two disks.
-Task<Status> MemberHolds::check_is_decided(OperationHold hold, std::string name) {
+// If both waited, two operations that share two disks would deadlock. If neither did, both could
+// fail.
+Task<Status> MemberHolds::wait_for_later_operation(OperationHold hold, std::string name) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const VersionedOperation operation,
       co_await read_record<OperationRecord>(context_.meta, get_operation_key(hold.operation_id()),
                                             ReadMode::current));
   if (operation.value.state() != OperationRecord::HOLDING) co_return Status();
+  if (std::pair(started_at_ns_, operation_id_) <
+          std::pair(operation.value.started_at_ns(), hold.operation_id()) &&
+      is_rule_enforced("disk.earlier_operation_waits")) {
+    co_return get_status(co_await wait_for_decision(context_.meta, hold.operation_id()));
+  }
   co_return make_error(StatusCode::kFailedPrecondition, "operation '{}' is restoring '{}'",
                        hold.operation_id(), name);
 }
@@ -56,7 +63,7 @@ Task<Status> MemberHolds::try_reserve_name(OperationHold hold, const DiskRecord&
       auto name, co_await read_record<NameRecord>(context_.meta, key, ReadMode::current));
   if (name.value.hold().operation_id() == operation_id_) co_return Status();
   if (name.value.has_hold()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await check_is_decided(name.value.hold(), new_disk.name()));
+    VARVE_CO_RETURN_IF_ERROR(co_await wait_for_later_operation(name.value.hold(), new_disk.name()));
     VARVE_CO_ASSIGN_OR_RETURN(
         meta::Transaction release,
         co_await resolve_reservation(context_.meta, new_disk.name(), std::move(name)));
@@ -81,7 +88,7 @@ Task<Status> MemberHolds::try_hold_disk(OperationHold hold, const DiskRecord& ta
     co_return make_error(StatusCode::kNotFound, "'{}' has been deleted", target.name());
   if (disk.value.hold().operation_id() == operation_id_) co_return Status();
   if (disk.value.has_hold())
-    VARVE_CO_RETURN_IF_ERROR(co_await check_is_decided(disk.value.hold(), target.name()));
+    VARVE_CO_RETURN_IF_ERROR(co_await wait_for_later_operation(disk.value.hold(), target.name()));
 
   if (disk.value.owner_stream_id() != 0) {
     OwnerRequest request = make_owner_request(disk_id, guard);

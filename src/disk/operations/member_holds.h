@@ -11,8 +11,11 @@ namespace varve::disk {
 // Thread: the event loop of server.
 class MemberHolds {
  public:
-  MemberHolds(DiskServer& server, std::string operation_id)
-      : server_(server), context_(server.get_context()), operation_id_(std::move(operation_id)) {}
+  MemberHolds(DiskServer& server, std::string operation_id, const OperationRecord& operation)
+      : server_(server),
+        context_(server.get_context()),
+        operation_id_(std::move(operation_id)),
+        started_at_ns_(operation.started_at_ns()) {}
 
   // Repeatable. A failed owner is taken over. Without is_forced, a disk that has a writer is
   // refused.
@@ -31,14 +34,15 @@ class MemberHolds {
   Task<Status> try_release_disk(DiskId disk_id);
   Task<Status> commit(meta::Transaction transaction, const meta::OperationGuard& guard);
 
-  // Returns kFailedPrecondition if the other operation of hold is undecided.
-  Task<Status> check_is_decided(OperationHold hold, std::string name);
+  // Returns kFailedPrecondition if the other operation of hold is undecided, and began earlier.
+  Task<Status> wait_for_later_operation(OperationHold hold, std::string name);
   Task<Status> ask_owner_to_hold(OwnerRequest request);
   Task<Status> wait_for_any_hold(DiskId disk_id);
 
   DiskServer& server_;
   ServerContext& context_;
   const std::string operation_id_;
+  const int64_t started_at_ns_;
   meta::CommitBatcher batcher_{context_.meta};
 };
 

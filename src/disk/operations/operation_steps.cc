@@ -150,7 +150,7 @@ Task<Status> finish_operation(DiskServer& server, std::string id) {
     intents.push_back(&intent);
     keys.push_back(get_intent_key(make_hold(id, member_index)));
   }
-  MemberHolds holds(server, id);
+  MemberHolds holds(server, id, operation.value);
   VARVE_CO_RETURN_IF_ERROR(co_await attempt_each_concurrently(
       intents.size(), max_concurrent_member_count,
       [&](size_t index) { return holds.release_member(*intents[index]); }));

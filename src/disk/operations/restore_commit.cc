@@ -23,7 +23,7 @@ class RestoreCommit {
         expiry_state_, co_await retry_with_backoff(context_.options.operation_timeout, [&](bool) {
           return read_expiry_state(context_.meta, execution_.get_guard().revision);
         }));
-    MemberHolds holds(execution_.get_server(), execution_.get_id());
+    MemberHolds holds(execution_.get_server(), execution_.get_id(), execution_.get_record());
     VARVE_CO_RETURN_IF_ERROR(
         co_await execution_.visit_members(intents_.size(), [&](size_t index) -> Task<Status> {
           VARVE_CO_RETURN_IF_ERROR(co_await holds.hold_member(index, intents_[index], is_forced,
@@ -71,18 +71,27 @@ class RestoreCommit {
     co_return Status();
   }
 
-  // It follows the last entry of every member, so no time selects only some of the restores.
+  // It follows the last entry of every member, so no time selects only some of the restores. A
+  // member whose timestamps are far ahead of the clock would spread its error to all others, so it
+  // gets a later timestamp of its own.
   Task<Status> issue_timestamp() {
     for (const HeldDisk& disk : held_disks_) {
-      if (disk.record.id() == 0) continue;
-      context_.clock.report_stamped_disk(DiskId{disk.record.id()}, disk.last_timestamp);
-      timestamp_ = std::max(timestamp_, disk.last_timestamp + 1ns);
+      if (disk.record.id() != 0)
+        context_.clock.report_stamped_disk(DiskId{disk.record.id()}, disk.last_timestamp);
     }
     const meta::ClusterTime now = context_.get_cluster_time();
-    timestamp_ = std::max(timestamp_, now.wall_time);
+    timestamp_ = now.wall_time;
+    for (const HeldDisk& disk : held_disks_) {
+      if (disk.last_timestamp < now.wall_time + meta::max_clock_error)
+        timestamp_ = std::max(timestamp_, disk.last_timestamp + 1ns);
+    }
     co_return co_await retry_with_backoff(context_.options.operation_timeout, [&](bool) {
       return meta::persist_change_time(context_.meta, now);
     });
+  }
+
+  WallTime get_restore_timestamp(const HeldDisk& disk) const {
+    return std::max(timestamp_, disk.last_timestamp + 1ns);
   }
 
   Task<Result<history::HistoryEntry>> make_restore_entry(size_t index) {
@@ -93,7 +102,7 @@ class RestoreCommit {
     co_return history::HistoryEntry{
         .sequence = get_next(disk.last_sequence),
         .timestamp = is_rule_enforced("disk.restore_entries_share_timestamp")
-                         ? timestamp_
+                         ? get_restore_timestamp(disk)
                          : std::max(disk.last_timestamp, context_.get_cluster_time().wall_time),
         .operation = Operation::restore,
         .length = source.size_bytes,
@@ -101,14 +110,14 @@ class RestoreCommit {
             std::make_shared<history::Checkpoint>(std::move(source.open_interval.checkpoint))};
   }
 
-  // Like a floor, another member's timestamps can be far ahead of the clock. A time in between is
-  // then ambiguous for this disk too.
-  void set_floor_lead(DiskRecord& change, const HeldDisk& disk, WallTime now) const {
-    const WallTime first_time = std::max(now, disk.last_timestamp);
-    if (timestamp_ <= first_time + meta::max_clock_error) return;
+  // A time between the shared timestamp and a member's own is ambiguous for that member.
+  void set_floor_lead(DiskRecord& change, const HeldDisk& disk) const {
+    if (get_restore_timestamp(disk) == timestamp_ ||
+        !is_rule_enforced("disk.late_restore_entry_is_ambiguous"))
+      return;
     FloorLead& lead = *change.add_floor_leads();
-    lead.set_first_time_ns(first_time.time_since_epoch().count());
-    lead.set_last_time_ns(timestamp_.time_since_epoch().count());
+    lead.set_first_time_ns(timestamp_.time_since_epoch().count());
+    lead.set_last_time_ns(get_restore_timestamp(disk).time_since_epoch().count());
   }
 
   Task<Status> build_head(size_t index, Intent& intent, store::ObjectWriter& writer) {
@@ -135,7 +144,7 @@ class RestoreCommit {
     result.set_name(record.name());
     result.set_head(serialize_hash(update.head_hash));
     result.set_oldest_valid_attachment_id(get_value(update.head.attachments.fence.attachment_id));
-    set_floor_lead(result, held_disks_[index], now.wall_time);
+    set_floor_lead(result, held_disks_[index]);
     *intent.mutable_disk() = std::move(result);
     co_return co_await writer.flush_if_full();
   }

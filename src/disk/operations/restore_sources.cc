@@ -149,7 +149,7 @@ class SourceReader {
       target.set_id(std::max<uint64_t>(context_.runtime.get_random(), 1));
       target.set_name(member.new_name());
       *target.mutable_settings() = new_disk_settings_;
-      inherit_limits(target, source.value);
+      inherit_from_source(target, source.value);
       const std::string project_name(get_project_name(target.name()));
       if (!projects_.contains(project_name)) {
         VARVE_CO_ASSIGN_OR_RETURN(VersionedProject project,
@@ -214,6 +214,7 @@ class SourceReader {
     VARVE_CO_ASSIGN_OR_RETURN(
         ResolvedVersion version,
         co_await execution_.get_server().resolve_version(source.disk, source.point));
+    if (version.may_be_unordered && sources_.size() > 1) intents_[index].set_may_be_unordered(true);
     source = {std::move(version.record), version.get_fixed_point()};
     co_return Status();
   }

@@ -51,8 +51,8 @@ class SnapshotSet {
     common_fields_.set_name(std::move(name));
   }
 
-  void add_disk(DiskRecord disk, DiskPoint point) {
-    sources_.push_back({std::move(disk), std::move(point)});
+  void add_disk(DiskRecord disk, DiskPoint point, bool may_be_unordered = false) {
+    sources_.push_back({std::move(disk), std::move(point), may_be_unordered});
   }
 
   Task<Result<std::vector<SnapshotRecord>>> publish(meta::OperationGuard guard) {
@@ -76,6 +76,7 @@ class SnapshotSet {
   struct Source {
     DiskRecord disk;
     DiskPoint point;
+    bool may_be_unordered = false;
   };
 
   // The head has one state, with the sequence number that it has in the disk.
@@ -105,6 +106,7 @@ class SnapshotSet {
     snapshot.set_private_bytes(summarize_head(head).private_bytes());
     snapshot.set_changed_bytes(count_changed_bytes(head.totals));
     snapshot.set_last_restore_sequence(source.disk.last_restore_sequence());
+    snapshot.set_may_be_unordered(source.may_be_unordered || version.may_be_unordered);
     co_return snapshot;
   }
 
@@ -187,7 +189,7 @@ Task<Result<std::vector<SnapshotRecord>>> create_group_snapshot(DiskServer& serv
                             co_await select_cut(server, disks, time));
   SnapshotSet snapshots(server, std::move(name));
   for (size_t index = 0; index < disks.size(); ++index)
-    snapshots.add_disk(disks[index], points[index].sequence);
+    snapshots.add_disk(disks[index], points[index].sequence, points[index].may_be_unordered);
   co_return co_await snapshots.publish(std::move(guard));
 }
 

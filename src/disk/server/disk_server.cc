@@ -93,7 +93,8 @@ Task<Result<ResolvedVersion>> resolve_snapshot(ServerContext& context, DiskRecor
   ResolvedVersion version{
       .record = std::move(record),
       .sequence = SequenceNumber{snapshot.sequence()},
-      .snapshot = SnapshotPoint{format_qualified_name(snapshot.name(), snapshot.id())}};
+      .snapshot = SnapshotPoint{format_qualified_name(snapshot.name(), snapshot.id())},
+      .may_be_unordered = snapshot.may_be_unordered()};
   VARVE_CO_ASSIGN_OR_RETURN(version.head_hash, parse_hash(snapshot.head()));
   VARVE_CO_ASSIGN_OR_RETURN(
       version.head, convert_missing_to_conflict(
@@ -249,6 +250,9 @@ Task<Result<exports::ExportInfo>> DiskServer::describe_comparison(std::string ex
                               co_await snapshot_maps_.open_block_map(
                                   DiskId{version.record.id()}, version.head, version.sequence));
     info = make_snapshot_info(named.name, named.point, version, *block_map);
+    // A gateway reopens the comparison by this name, perhaps after the deletion of an image.
+    if (info.canonical_name == named.name)
+      info.canonical_name += fmt::format("@{}", version.sequence);
     *state_name = info.canonical_name;
   }
   info.canonical_name = name.format();
@@ -397,16 +401,13 @@ Task<Result<ResolvedVersion>> DiskServer::try_resolve_version(DiskRecord record,
   if (const auto* snapshot = std::get_if<SnapshotPoint>(&point))
     co_return co_await resolve_snapshot(context_, std::move(record), snapshot->name);
   const WallTime start_time = context_.get_cluster_time().wall_time;
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const auto clock_intervals,
-      co_await read_ambiguous_intervals(context_.meta, DiskId{record.id()}, point));
   // Without the fold, a clone or a restore would lack the writes that are only in the log.
   for (bool has_folded = !is_rule_enforced("disk.restore_folds_first");; has_folded = true) {
     VARVE_CO_ASSIGN_OR_RETURN(PublishedHead published,
                               co_await read_published_head(context_.meta, context_.store, record));
     record = std::move(published.record.value);
-    auto ambiguous_intervals = list_ambiguous_intervals(record.floor_leads(), point);
-    std::ranges::copy(clock_intervals, std::back_inserter(ambiguous_intervals));
+    VARVE_CO_ASSIGN_OR_RETURN(const auto ambiguous_intervals,
+                              co_await read_ambiguous_intervals(context_.meta, record, point));
     ResolvedVersion version{.record = record, .head_hash = published.head_hash};
     VARVE_CO_ASSIGN_OR_RETURN(
         version.head,

@@ -18,6 +18,7 @@ struct ResolvedVersion {
   history::DiskHead head;
   SequenceNumber sequence{};
   std::optional<SnapshotPoint> snapshot;  // NAME:ID. If it is set, head has only this state.
+  bool may_be_unordered = false;          // That of the snapshot.
 };
 
 struct PinnedVersion {
