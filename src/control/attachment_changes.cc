@@ -2,7 +2,7 @@
 
 #include "base/parse.h"
 #include "base/project_name.h"
-#include "control/grant_revocation.h"
+#include "control/compat/separate_grant_changes.h"
 #include "control/grants.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/head_pins.h"
@@ -16,15 +16,9 @@ Task<Status> detach_disk(meta::NodeContext context, DiskAdminProxy disks,
       const disk::NamedAttachment named,
       co_await disks.call_on_admin_loop(&disk::DiskAdmin::detach_disk, name, is_forced, guard));
   if (!named.has_made_grant()) co_return Status();
-  const Status status = co_await remove_grant(context.meta, named.host(), name.disk_id, guard);
-  if (status.ok()) co_return Status();
-  co_return make_error(
-      status.code(),
-      "{} is detached, but its grant may remain; run `varve client revoke {} {}`: {}",
-      name.format(), named.host(), name.disk_name, status);
+  co_return co_await remove_grant_after_detach(context.meta, name, named.host(), guard);
 }
 
-// The grant follows the attachment, so that an interrupted command never leaves more access.
 Task<Result<exports::AttachmentName>> attach_disk(meta::NodeContext context, DiskAdminProxy disks,
                                                   admin::Attach request, bool uses_grants,
                                                   meta::OperationGuard guard) {
@@ -35,26 +29,11 @@ Task<Result<exports::AttachmentName>> attach_disk(meta::NodeContext context, Dis
   attach.set_host(request.host());
   attach.set_is_migration(request.is_migration());
   attach.set_is_forced(request.is_forced());
-  if (uses_grants) {
-    std::vector<std::string> keys{get_grant_key(request.host(), DiskId{record.id()})};
-    VARVE_CO_ASSIGN_OR_RETURN(const auto grants,
-                              co_await context.meta.get_current(std::move(keys)));
-    attach.set_makes_grant(!grants.front().exists());
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(const exports::AttachmentName name,
-                            co_await disks.call_on_admin_loop(&disk::DiskAdmin::attach_found_disk,
-                                                              record, attach, guard));
-  if (!attach.makes_grant()) co_return name;
-  admin::Grant grant;
-  grant.set_client_name(request.host());
-  grant.set_disk_name(disk::format_qualified_name(record.name(), record.id()));
-  const Status status = co_await add_grant(context.meta, grant, guard);
-  if (status.ok()) co_return name;
-  co_return make_error(
-      status.code(),
-      "created {0}, but cannot grant the disk; run `varve client grant {1} {2}` or "
-      "`varve disk detach {0}`: {3}",
-      name.format(), request.host(), record.name(), status);
+  if (uses_grants && !context.membership.has_version(meta::ClusterVersion::v4))
+    co_return co_await attach_and_then_grant(context.meta, disks, record, attach, guard);
+  attach.set_uses_grants(uses_grants);
+  co_return co_await disks.call_on_admin_loop(&disk::DiskAdmin::attach_found_disk, record, attach,
+                                              guard);
 }
 
 }  // namespace

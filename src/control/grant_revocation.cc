@@ -26,25 +26,16 @@ constexpr int max_revocations_per_request = 100;
 
 using VersionedRevocation = meta::Versioned<admin::GrantRevocation>;
 
-std::string get_revocation_key(const admin::GrantRevocation& revocation) {
-  return fmt::format("{}{}/{:016x}-{}", revocation_key_prefix, revocation.client_name(),
-                     revocation.grants(0).disk_id(), revocation.grants(0).revision());
-}
-
 // grants is sorted by client. Each result fits one transaction.
 std::vector<admin::GrantRevocation> make_revocations(const std::vector<VersionedGrant>& grants,
                                                      bool is_awaited) {
   std::vector<admin::GrantRevocation> revocations;
-  for (const auto& [grant, revision] : grants) {
-    if (revocations.empty() || revocations.back().client_name() != grant.client_name() ||
+  for (const VersionedGrant& grant : grants) {
+    if (revocations.empty() || revocations.back().client_name() != grant.value.client_name() ||
         std::cmp_equal(revocations.back().grants_size(), max_grants_per_transaction)) {
-      revocations.emplace_back().set_client_name(grant.client_name());
-      revocations.back().set_is_awaited(is_awaited);
+      revocations.emplace_back().set_is_awaited(is_awaited);
     }
-    admin::GrantRevocation::RemovedGrant& removed_grant = *revocations.back().add_grants();
-    removed_grant.set_disk_id(grant.disk_id());
-    removed_grant.set_disk_name(grant.disk_name());
-    removed_grant.set_revision(get_value(revision));
+    disk::add_removed_grant(revocations.back(), grant);
   }
   return revocations;
 }
@@ -53,15 +44,10 @@ std::vector<admin::GrantRevocation> make_revocations(const std::vector<Versioned
 Task<Result<meta::Revision>> commit_revocation(meta::MetaStore& meta,
                                                admin::GrantRevocation revocation,
                                                meta::OperationGuard guard) {
-  meta::Transaction transaction;
-  for (const auto& grant : revocation.grants()) {
-    transaction.remove(get_grant_key(revocation.client_name(), DiskId{grant.disk_id()}),
-                       meta::Revision{grant.revision()});
-  }
-  transaction.put(get_revocation_key(revocation), meta::Revision{}, revocation.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,
-      co_await meta::commit_transaction(meta, {.guard = guard}, std::move(transaction)));
+      co_await meta::commit_transaction(meta, {.guard = guard},
+                                        disk::make_revocation_transaction(revocation)));
   if (result.is_applied) co_return result.revision;
   co_return make_error(StatusCode::kAborted, "the grants of client={} have changed concurrently",
                        revocation.client_name());
@@ -70,7 +56,7 @@ Task<Result<meta::Revision>> commit_revocation(meta::MetaStore& meta,
 // A record that a failure leaves is removed by the controller.
 Task<> remove_record(meta::MetaStore& meta, const VersionedRevocation& record) {
   meta::Transaction transaction;
-  transaction.remove(get_revocation_key(record.value), record.revision);
+  transaction.remove(disk::get_revocation_key(record.value), record.revision);
   (co_await run_with_timeout(request_timeout,
                              meta::commit_transaction(meta, {}, std::move(transaction))))
       .IgnoreError();
@@ -241,20 +227,6 @@ Task<Status> revoke_grants(meta::NodeContext context, std::string client_name,
   }
   for (const VersionedRevocation& record : *records) co_await remove_record(context.meta, record);
   co_return Status();
-}
-
-Task<Status> remove_grant(meta::MetaStore& meta, std::string client_name, DiskId disk_id,
-                          meta::OperationGuard guard) {
-  while (true) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        const VersionedGrant grant,
-        co_await disk::read_record<admin::Grant>(meta, get_grant_key(client_name, disk_id),
-                                                 disk::ReadMode::current));
-    if (!grant.exists()) co_return Status();
-    const auto revocations = make_revocations({grant}, /*is_awaited=*/false);
-    const Status status = (co_await commit_revocation(meta, revocations.front(), guard)).status();
-    if (!absl::IsAborted(status)) co_return status;
-  }
 }
 
 Task<Status> remove_obsolete_grants(meta::MetaStore& meta) {

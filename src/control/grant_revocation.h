@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/grant_revocation.pb.h"
+#include "disk/catalog/grant_records.h"
 #include "meta/cluster/node_context.h"
 #include "meta/operation_guard.h"
 
@@ -10,7 +11,7 @@
 // Thread: the control loop.
 namespace varve::control {
 
-inline constexpr const char* revocation_key_prefix = "grant_revocations/";
+using disk::revocation_key_prefix;
 
 // Removes the client's grants of these names, also those of deleted disks, which could be
 // undeleted. Succeeds only once no server has a connection under them. Otherwise it returns
@@ -19,9 +20,6 @@ inline constexpr const char* revocation_key_prefix = "grant_revocations/";
 Task<Status> revoke_grants(meta::NodeContext context, std::string client_name,
                            std::vector<std::string> disk_names, meta::OperationGuard guard = {});
 
-// Removes one grant, if it exists, without waiting for the servers.
-Task<Status> remove_grant(meta::MetaStore& meta, std::string client_name, DiskId disk_id,
-                          meta::OperationGuard guard = {});
 // Removes what find_obsolete_grants returns.
 Task<Status> remove_obsolete_grants(meta::MetaStore& meta);
 

@@ -53,10 +53,6 @@ Task<Result<std::vector<meta::KeyValue>>> read_granted_disks(
 
 }  // namespace
 
-std::string get_grant_key(std::string_view client_name, DiskId disk_id) {
-  return fmt::format("{}{:016x}", get_client_prefix(client_name), disk_id);
-}
-
 Task<Status> add_grants(meta::MetaStore& meta, std::string client_name,
                         std::vector<std::string> disk_names, meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(client_name));

@@ -1,20 +1,20 @@
 #pragma once
 
 #include "control/admin.pb.h"
+#include "disk/catalog/grant_records.h"
 #include "meta/operation_guard.h"
 #include "meta/transactions.h"
 
 // Which client credential may open which disk. A grant names the disk's id, so it does not pass to
-// a later disk of the same name. Only control/grant_revocation.h may remove a grant, because the
+// a later disk of the same name. Every removal of a grant writes a GrantRevocation, because the
 // servers cache it.
 namespace varve::control {
 
-inline constexpr const char* grant_key_prefix = "grants/";
+using disk::get_grant_key;
+using disk::grant_key_prefix;
+using disk::VersionedGrant;
+
 inline constexpr size_t max_grants_per_transaction = 100;
-
-using VersionedGrant = meta::Versioned<admin::Grant>;
-
-std::string get_grant_key(std::string_view client_name, DiskId disk_id);
 
 // Grants nothing if a name denotes no disk or image. A grant that exists stays as it is.
 Task<Status> add_grants(meta::MetaStore& meta, std::string client_name,

@@ -1,6 +1,7 @@
 #include "disk/operations/attachment_admin.h"
 
 #include "base/parse.h"
+#include "disk/catalog/grant_records.h"
 #include "disk/catalog/retry.h"
 #include "disk/compat/fenced_direct_clients.h"
 #include "disk/server/disk_server.h"
@@ -115,6 +116,11 @@ Task<Result<NamedAttachment>> detach_deleted_disk(meta::MetaStore& meta,
         }
         VARVE_CO_ASSIGN_OR_RETURN(named, extract_named_attachment(disk.value, name.attachment_id));
         attempt.put_message(key, disk.value);
+        if (!named->has_made_grant()) co_return Status();
+        VARVE_CO_ASSIGN_OR_RETURN(meta::Transaction revocation,
+                                  co_await prepare_revocation(meta, named->host(), name.disk_id));
+        attempt.add_transaction(std::move(revocation));
+        named->clear_has_made_grant();
         co_return Status();
       }));
   co_return *std::move(named);

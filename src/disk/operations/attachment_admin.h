@@ -15,7 +15,8 @@ class DiskServer;
 Task<Result<exports::AttachmentName>> create_named_attachment(DiskServer& server, DiskRecord record,
                                                               OwnerRequest::Attach attach,
                                                               meta::OperationGuard guard);
-// In the result, has_made_grant means that no other attachment needs that grant.
+// Also removes the grant that the attachment has made, unless another one needs it. In the result,
+// has_made_grant means that an owner of an earlier release has left that to the caller.
 Task<Result<NamedAttachment>> remove_named_attachment(DiskServer& server,
                                                       exports::AttachmentName name, bool is_forced,
                                                       meta::OperationGuard guard);

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "base/safety_rule.h"
+#include "disk/catalog/grant_records.h"
 #include "exports/attachment_name.h"
 
 namespace varve::disk {
@@ -21,8 +22,7 @@ Task<bool> keeps_writer(const ServerContext& context, std::function<bool()> has_
 }
 
 Task<Status> commit_record(OwnedStream& stream, OwnedDisk& disk, DiskRecord record,
-                           const meta::OperationGuard& guard) {
-  meta::Transaction transaction;
+                           const meta::OperationGuard& guard, meta::Transaction transaction = {}) {
   guard.add_comparison(transaction);
   return stream.update_record(disk, std::move(record), std::move(transaction));
 }
@@ -56,6 +56,12 @@ Task<Status> attach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Att
                          "info` shows as revoked",
                          disk.record.value.name(), max_named_attachment_count);
   }
+  meta::Transaction grant;
+  if (request.uses_grants()) {
+    const DiskRecord record = disk.record.value;
+    VARVE_CO_ASSIGN_OR_RETURN(
+        grant, co_await prepare_grant(stream.get_state().context.meta, request.host(), record));
+  }
   if (!request.is_migration() && !request.is_forced() && !disk.get_settings().is_shared())
     VARVE_CO_RETURN_IF_ERROR(co_await check_is_unattached(stream.get_state().context, disk));
   if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
@@ -64,7 +70,7 @@ Task<Status> attach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Att
   NamedAttachment named;
   named.set_id(get_value(disk.attachments.allocate_id()));
   named.set_host(request.host());
-  named.set_has_made_grant(request.makes_grant());
+  named.set_has_made_grant(request.makes_grant() || !grant.mutations.empty());
   for (const NamedAttachment& other : record.named_attachments()) {
     if (other.host() == named.host() && other.has_made_grant()) named.set_has_made_grant(true);
   }
@@ -73,7 +79,8 @@ Task<Status> attach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Att
   // A plain name that got an attachment during the commit would be newer than the named one.
   disk.attachments.set_attaching(true);
   const absl::Cleanup end_attaching = [&disk] { disk.attachments.set_attaching(false); };
-  VARVE_CO_RETURN_IF_ERROR(co_await commit_record(stream, disk, std::move(record), guard));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await commit_record(stream, disk, std::move(record), guard, std::move(grant)));
   disk.attachments.apply_record(disk.record.value);
   *response.mutable_named_attachment() = std::move(named);
   co_return Status();
@@ -82,18 +89,24 @@ Task<Status> attach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Att
 Task<Status> detach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Detach request,
                          meta::OperationGuard guard, OwnerResponse& response) {
   const AttachmentId id{request.attachment_id()};
-  if (find_named_attachment(disk.record.value, id) == nullptr)
-    co_return make_missing_attachment_error(disk.record.value);
+  // The caller's operation_mutex keeps the record unchanged meanwhile.
+  DiskRecord record = disk.record.value;
+  VARVE_CO_ASSIGN_OR_RETURN(NamedAttachment named, extract_named_attachment(record, id));
+  meta::Transaction revocation;
+  if (named.has_made_grant()) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        revocation,
+        co_await prepare_revocation(stream.get_state().context.meta, named.host(), disk.get_id()));
+    named.clear_has_made_grant();
+  }
   if (!request.is_forced() && co_await keeps_writer(stream.get_state().context, [&] {
         return disk.attachments.has_writer_in(id);
       })) {
     co_return make_attached_writer_error(disk.record.value);
   }
   if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
-
-  DiskRecord record = disk.record.value;
-  VARVE_CO_ASSIGN_OR_RETURN(NamedAttachment named, extract_named_attachment(record, id));
-  VARVE_CO_RETURN_IF_ERROR(co_await commit_record(stream, disk, std::move(record), guard));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await commit_record(stream, disk, std::move(record), guard, std::move(revocation)));
   if (is_rule_enforced("disk.detach_ends_sessions"))
     disk.attachments.end_sessions(id, absl::UnavailableError("the attachment has been detached"));
   *response.mutable_named_attachment() = std::move(named);
