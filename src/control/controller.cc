@@ -6,6 +6,7 @@
 #include "control/disk_inspector.h"
 #include "control/grant_revocation.h"
 #include "control/node_lifecycle.h"
+#include "control/project_handlers.h"
 #include "control/usage_accountant.h"
 #include "control/usage_estimate.h"
 #include "control/version_upgrade.h"
@@ -86,6 +87,9 @@ Task<> Controller::run_leader_tasks() {
                                 [this] { return move_disks_off_draining_nodes(); }));
   tasks.spawn(run_periodic_task("balance", options_.balance_interval, [this] {
     return services_.disks.call(&disk::DiskAdmin::balance_load);
+  }));
+  tasks.spawn(run_periodic_task("finish_project_changes", options_.record_cleanup_interval, [this] {
+    return finish_project_changes(context_.meta, services_.disks);
   }));
   tasks.spawn(run_periodic_task("remove_obsolete_records", options_.record_cleanup_interval,
                                 [this] { return remove_obsolete_records(); }));

@@ -29,7 +29,7 @@ Task<Status> lower_rate_limits(DiskAdminProxy disks, disk::DiskRecord record, di
   const disk::DiskSettings former = record.settings();
   disk::fit_rate_limits(record, quota);
   const disk::DiskSettings& settings = record.settings();
-  disk::SettingsChange change;
+  disk::SettingsChange change{.only_fits_rate_limits = true};
   if (settings.max_iops() != former.max_iops()) change.max_iops = settings.max_iops();
   if (settings.max_bytes_per_second() != former.max_bytes_per_second())
     change.max_bytes_per_second = settings.max_bytes_per_second();
@@ -44,6 +44,26 @@ Task<Status> lower_rate_limits(DiskAdminProxy disks, disk::DiskRecord record, di
                        record.name(), status);
 }
 
+// Does nothing unless change_quota has recorded that the project's disks are to be fitted.
+Task<Status> fit_disks_of_project(meta::MetaStore& meta, DiskAdminProxy disks,
+                                  std::string project_name, meta::OperationGuard guard) {
+  std::vector<std::string> keys{disk::unfitted_project_key_prefix + project_name,
+                                disk::get_project_key(project_name)};
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult state,
+                            co_await meta.get_current_snapshot(std::move(keys)));
+  if (!state.entries[0].exists()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto project,
+                            meta::parse_versioned<disk::ProjectRecord>(state.entries[1]));
+  const disk::DiskFilter filter{.project_name = project_name};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto page,
+                            co_await disk::list_disk_page(meta, filter, state.revision));
+  VARVE_CO_RETURN_IF_ERROR(co_await attempt_each_concurrently(
+      page.records.size(), max_concurrent_disk_count, [&](size_t index) {
+        return lower_rate_limits(disks, page.records[index], project.value.quota(), guard);
+      }));
+  co_return co_await disk::remove_unchanged_keys(meta, std::vector(1, state.entries[0]));
+}
+
 Task<Status> change_project(meta::NodeContext context, DiskAdminProxy disks,
                             admin::ChangeProject request, meta::OperationGuard guard) {
   if (request.is_creation()) {
@@ -54,16 +74,11 @@ Task<Status> change_project(meta::NodeContext context, DiskAdminProxy disks,
     update_quota(request, *record.mutable_quota());
     co_return co_await disk::create_project(context.meta, std::move(record), std::move(guard));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const disk::Quota quota,
-      co_await disk::change_quota(context.meta, request.name(),
-                                  std::bind_front(update_quota, request), guard));
-  if (request.max_iops() == 0 && request.max_bytes_per_second() == 0) co_return Status();
-  const disk::DiskFilter filter{.project_name = request.name()};
-  VARVE_CO_ASSIGN_OR_RETURN(const auto page, co_await disk::list_disk_page(context.meta, filter));
-  co_return co_await attempt_each_concurrently(
-      page.records.size(), max_concurrent_disk_count,
-      [&](size_t index) { return lower_rate_limits(disks, page.records[index], quota, guard); });
+  const bool fits_disks = request.max_iops() != 0 || request.max_bytes_per_second() != 0;
+  VARVE_CO_RETURN_IF_ERROR(co_await disk::change_quota(
+      context.meta, request.name(), std::bind_front(update_quota, request), fits_disks, guard));
+  if (!fits_disks) co_return Status();
+  co_return co_await fit_disks_of_project(context.meta, disks, request.name(), guard);
 }
 
 // An image has no owner, so its record is changed directly.
@@ -127,6 +142,15 @@ Task<Result<admin::ChangeResponse>> apply_project_change(meta::NodeContext conte
     VARVE_CO_RETURN_IF_ERROR(co_await change_image(context.meta, change.change_image(), guard));
   }
   co_return response;
+}
+
+Task<Status> finish_project_changes(meta::MetaStore& meta, DiskAdminProxy disks) {
+  const std::string prefix = disk::unfitted_project_key_prefix;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult hints, co_await meta.list(prefix));
+  Status status = co_await disk::remove_remains_of_deleted_projects(meta);
+  for (const meta::KeyValue& entry : hints.entries)
+    status.Update(co_await fit_disks_of_project(meta, disks, entry.key.substr(prefix.size()), {}));
+  co_return status;
 }
 
 Task<Result<admin::QueryResponse>> run_project_query(meta::MetaStore& meta, admin::Query query) {

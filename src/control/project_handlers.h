@@ -11,6 +11,9 @@ Task<Result<admin::ChangeResponse>> apply_project_change(meta::NodeContext conte
                                                          DiskAdminProxy disks, admin::Change change,
                                                          meta::OperationGuard guard);
 
+// The controller's completion of the changes of quotas, and the deletions, that were interrupted.
+Task<Status> finish_project_changes(meta::MetaStore& meta, DiskAdminProxy disks);
+
 // Runs a Query with list_projects, describe_project or list_tokens.
 Task<Result<admin::QueryResponse>> run_project_query(meta::MetaStore& meta, admin::Query query);
 

@@ -12,6 +12,7 @@
 #include "disk/catalog/catalog_index.h"
 #include "disk/catalog/history_quota.h"
 #include "disk/catalog/projects.h"
+#include "disk/catalog/removed_disks.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
 #include "meta/transaction_runner.h"
@@ -37,7 +38,20 @@ struct Account {
   UsageLedger ledger;
   std::vector<DiskSample> samples = {};
   meta::KeyValue verdict_entry = {};
+  std::vector<meta::KeyValue> removed_disk_entries = {};
 };
+
+Status add_removed_disk(Account& account, meta::KeyValue entry) {
+  VARVE_ASSIGN_OR_RETURN(auto record, parse_message<disk::DiskRecord>(to_bytes(entry.value)));
+  account.samples.push_back({.record = std::move(record), .is_removed = true});
+  account.removed_disk_entries.push_back(std::move(entry));
+  return {};
+}
+
+Task<Status> commit_account(meta::MetaStore& meta, Account& account) {
+  VARVE_CO_RETURN_IF_ERROR(co_await account.ledger.commit_changes(meta));
+  co_return co_await disk::remove_unchanged_keys(meta, std::move(account.removed_disk_entries));
+}
 
 std::optional<disk::HistoryVerdict> compute_verdict(const Account& account) {
   return disk::compute_history_verdict(account.project.quota(), account.ledger.list_rows());
@@ -133,7 +147,7 @@ Task<Status> sample_disks(meta::NodeContext context, history::HistoryContext& hi
   co_return Status();
 }
 
-// The indexes miss a disk that is deleted or undeleted meanwhile, so each row's key is read too.
+// The listings omit a temporary disk that is deleted, so each row's key is read too.
 Task<Status> list_project_disks(meta::MetaStore& meta, Account& account, meta::Revision revision) {
   std::map<uint64_t, disk::DiskRecord> records;
   for (const disk::DiskKind kind :
@@ -149,12 +163,17 @@ Task<Status> list_project_disks(meta::MetaStore& meta, Account& account, meta::R
       keys.push_back(disk::get_disk_key(DiskId{row->disk_id()}));
   }
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries,
-                            co_await disk::read_current_values(meta, std::move(keys)));
+                            co_await disk::read_values_at(meta, std::move(keys), revision));
   for (const meta::KeyValue& entry : entries) {
     VARVE_CO_ASSIGN_OR_RETURN(auto disk, meta::parse_versioned<disk::DiskRecord>(entry));
     if (disk.exists()) account.samples.push_back({std::move(disk.value)});
   }
   for (auto& [id, record] : records) account.samples.push_back({std::move(record)});
+  VARVE_CO_ASSIGN_OR_RETURN(
+      meta::ListResult removed_disks,
+      co_await meta.list(disk::get_removed_disk_prefix(account.project.name()), revision));
+  for (meta::KeyValue& entry : removed_disks.entries)
+    VARVE_CO_RETURN_IF_ERROR(add_removed_disk(account, std::move(entry)));
   co_return Status();
 }
 
@@ -180,7 +199,7 @@ Task<Result<Account>> try_read_account(meta::NodeContext context, history::Histo
   }
   VARVE_CO_RETURN_IF_ERROR(co_await list_project_disks(meta, account, state.revision));
   VARVE_CO_RETURN_IF_ERROR(co_await sample_disks(context, history, {&account, 1}, state.revision));
-  VARVE_CO_RETURN_IF_ERROR(co_await account.ledger.commit_changes(meta));
+  VARVE_CO_RETURN_IF_ERROR(co_await commit_account(meta, account));
   VARVE_CO_RETURN_IF_ERROR(co_await publish_verdict(meta, account));
   co_return account;
 }
@@ -257,6 +276,15 @@ class AccountingPass {
     for (const auto& [prefix, entries] : pages_by_prefix) {
       if (records_usage_) std::ranges::copy(entries, std::back_inserter(obsolete_entries_));
     }
+    const std::string removed_prefix = disk::removed_disk_key_prefix;
+    VARVE_CO_ASSIGN_OR_RETURN(meta::ListResult removed_disks,
+                              co_await context_.meta.list(removed_prefix, revision));
+    for (meta::KeyValue& entry : removed_disks.entries) {
+      const auto index = account_indexes.find(
+          entry.key.substr(removed_prefix.size(), entry.key.rfind('/') - removed_prefix.size()));
+      if (index != account_indexes.end())
+        VARVE_CO_RETURN_IF_ERROR(add_removed_disk(accounts_[index->second], std::move(entry)));
+    }
     co_return co_await visit_records<disk::DiskRecord>(
         context_.meta, disk::disk_key_prefix, revision, [&](disk::DiskRecord record) {
           ++record_count_;
@@ -269,7 +297,7 @@ class AccountingPass {
   Task<Status> publish_account(Account& account) {
     VARVE_CO_RETURN_IF_ERROR(co_await publish_verdict(context_.meta, account));
     if (!records_usage_) co_return Status();
-    const Status status = co_await account.ledger.commit_changes(context_.meta);
+    const Status status = co_await commit_account(context_.meta, account);
     co_return absl::IsAborted(status) ? Status() : status;
   }
 

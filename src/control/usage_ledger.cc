@@ -57,17 +57,37 @@ void count_reads(disk::DiskUsageRow& row, const disk::DiskRecord& record,
   row.set_sampled_read_bytes(row.sampled_read_bytes() + increase.read_bytes());
 }
 
-void update_row(disk::DiskUsageRow& row, const DiskSample& sample) {
-  const disk::DiskRecord& record = sample.record;
-  row.set_is_deleted(record.is_deleted());
-  row.set_provisioned_bytes(record.is_deleted() ? 0 : disk::get_provisioned_bytes(record));
-  if (!sample.activity) return;
-  const disk::DiskActivity& activity = *sample.activity;
-  const disk::DiskCounters& counters = activity.counters();
+void count_requests(disk::DiskUsageRow& row, const disk::DiskRecord& record,
+                    const disk::DiskCounters& counters) {
   count_reads(row, record, counters);
   disk::UsageTotals& totals = *row.mutable_totals();
   totals.set_write_count(std::max(totals.write_count(), counters.write_count()));
   totals.set_written_bytes(std::max(totals.written_bytes(), counters.written_bytes()));
+}
+
+// A row without a name is not listed.
+void close_row(disk::DiskUsageRow& row, const disk::DiskRecord& record) {
+  disk::DiskCounters counters;
+  counters.set_epoch(record.epoch());
+  counters.set_read_count(record.read_count());
+  counters.set_read_bytes(record.read_bytes());
+  counters.set_write_count(record.write_count());
+  counters.set_written_bytes(record.written_bytes());
+  count_requests(row, record, counters);
+  row.clear_name();
+  row.clear_history_bytes();
+  row.clear_snapshot_bytes();
+}
+
+void update_row(disk::DiskUsageRow& row, const DiskSample& sample) {
+  const disk::DiskRecord& record = sample.record;
+  row.set_is_deleted(record.is_deleted());
+  row.set_provisioned_bytes(record.is_deleted() ? 0 : disk::get_provisioned_bytes(record));
+  if (sample.is_removed) close_row(row, record);
+  if (!sample.activity) return;
+  const disk::DiskActivity& activity = *sample.activity;
+  const disk::DiskCounters& counters = activity.counters();
+  count_requests(row, record, counters);
   row.set_snapshot_bytes(disk::estimate_snapshot_bytes(
       sample.snapshots, record, counters.oldest_sequence(), counters.oldest_changed_bytes()));
   const uint64_t data_bytes =
@@ -95,6 +115,7 @@ Result<UsageLedger> UsageLedger::parse(uint64_t project_id,
 }
 
 bool UsageLedger::needs_activity(const DiskSample& sample) const {
+  if (sample.is_removed) return false;
   const auto position = positions_.find(sample.record.id());
   return position == positions_.end() || position->second.row->sampled_checksum() == 0 ||
          position->second.row->sampled_checksum() != compute_checksum(sample);

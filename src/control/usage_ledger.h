@@ -20,6 +20,7 @@ struct DiskSample {
   std::vector<disk::SnapshotRecord> snapshots = {};
   // Absent if it is unknown, or if UsageLedger::needs_activity was false.
   std::optional<disk::DiskActivity> activity = {};
+  bool is_removed = false;  // record is from disk/catalog/removed_disks.h.
 };
 
 // The usage of one project: a row for each disk and image, in pages of etcd. The byte-hours follow
@@ -42,7 +43,8 @@ class UsageLedger {
   }
   // Adds the byte-hours up to now.
   void advance_time(WallTime now);
-  // samples have been taken after the pages were read, and lack only the purged disks.
+  // samples are of all disks and removed disks at the revision of the pages. Applying one again
+  // changes nothing, so a removed disk's key is deleted after the commit, and its row after that.
   void apply_samples(std::span<const DiskSample> samples, WallTime now);
   // kAborted if another node has changed the pages.
   Task<Status> commit_changes(meta::MetaStore& meta);

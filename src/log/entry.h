@@ -28,7 +28,7 @@ struct EntryHeader {
   WallTime timestamp;
   SessionId session_id{};
   // Zero, except in the entry with which a session that has joined an older attachment raises the
-  // fence. Needs cluster version 3.
+  // fence, from cluster version 3 on, or begins to write to a shared disk, from version 4 on.
   AttachmentId joined_attachment_id{};
   uint64_t request_number = 0;  // Zero unless the client numbers its requests.
   uint64_t offset = 0;

@@ -89,9 +89,8 @@ Task<Result<disk::TokenRecord>> TokenChecker::find_token(std::string text) {
   const disk::ReadMode mode = is_rule_enforced("api.token_reads_are_current")
                                   ? disk::ReadMode::current
                                   : disk::ReadMode::hint;
-  VARVE_CO_ASSIGN_OR_RETURN(auto token,
-                            co_await disk::read_record<disk::TokenRecord>(
-                                context_.meta, disk::get_token_key(parts[1], parts[2]), mode));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      auto token, co_await disk::read_valid_token(context_.meta, parts[1], parts[2], mode));
   // The time that this comparison takes tells only about the hash.
   if (!token.exists() || token.value.token_hash() != hash) co_return make_invalid_token_error();
   if (const Status status =

@@ -2,12 +2,15 @@
 
 #include "base/parse.h"
 #include "base/project_name.h"
+#include "base/safety_rule.h"
 #include "base/slices.h"
 #include "disk/catalog/disk_point.h"
 #include "disk/catalog/intents.h"
+#include "disk/catalog/removed_disks.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/stream_table.h"
 #include "log/stream_recovery.h"
+#include "meta/commit_batcher.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
@@ -80,6 +83,42 @@ Task<Result<std::vector<meta::KeyValue>>> read_current_values(meta::MetaStore& m
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(slices.size(), max_concurrent_read_count, read_slice));
+  co_return values;
+}
+
+Task<Status> remove_unchanged_keys(meta::MetaStore& meta, std::vector<meta::KeyValue> entries) {
+  constexpr size_t max_concurrent_removal_count = 256;
+  meta::CommitBatcher batcher(meta);
+  co_return co_await for_each_concurrently(
+      entries.size(), max_concurrent_removal_count, [&](size_t index) -> Task<Status> {
+        meta::Transaction transaction;
+        transaction.remove(entries[index].key, entries[index].revision);
+        co_return get_status(co_await batcher.commit(std::move(transaction)));
+      });
+}
+
+Task<Result<std::vector<meta::KeyValue>>> read_values_at(meta::MetaStore& meta,
+                                                         std::vector<std::string> keys,
+                                                         meta::Revision revision) {
+  constexpr size_t max_concurrent_listing_count = 32;
+  VARVE_CO_ASSIGN_OR_RETURN(auto values, co_await read_current_values(meta, keys));
+  std::vector<size_t> changed_indexes;
+  for (size_t index = 0; index < values.size(); ++index) {
+    if ((!values[index].exists() || values[index].revision > revision) &&
+        is_rule_enforced("disk.listing_has_one_revision"))
+      changed_indexes.push_back(index);
+  }
+  const auto read_former_value = [&](size_t index) -> Task<Status> {
+    const std::string& key = keys[changed_indexes[index]];
+    // Only a listing can be read at a revision. The key itself sorts first.
+    VARVE_CO_ASSIGN_OR_RETURN(meta::ListResult listing, co_await meta.list(key, revision));
+    meta::KeyValue& value = values[changed_indexes[index]] = {.key = key};
+    if (!listing.entries.empty() && listing.entries.front().key == key)
+      value = std::move(listing.entries.front());
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+      changed_indexes.size(), max_concurrent_listing_count, read_former_value));
   co_return values;
 }
 
@@ -187,7 +226,8 @@ void add_image_key(meta::Transaction& transaction, const DiskRecord& record) {
   transaction.mutations.push_back({get_image_key(record), get_disk_key(DiskId{record.id()})});
 }
 
-void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& disk) {
+void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& disk,
+                        meta::ClusterVersion cluster_version) {
   const std::string key = get_disk_key(DiskId{disk.value.id()});
   transaction.remove(key, disk.revision);
   // etcd refuses two mutations of one key, and prepare_deletion may have added one.
@@ -200,6 +240,8 @@ void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& dis
     transaction.mutations.push_back({get_published_image_key(disk.value), std::nullopt});
   // Only the revision of this key matters, so removals need not conflict on it.
   transaction.mutations.push_back({last_removal_key, key});
+  if (cluster_version >= meta::ClusterVersion::v4 && is_rule_enforced("disk.removal_keeps_usage"))
+    add_removed_disk(transaction, disk.value);
 }
 
 Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskRecord& record,
@@ -222,12 +264,12 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
 }
 
 Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now,
-                                 meta::OperationGuard guard) {
+                                 meta::ClusterVersion cluster_version, meta::OperationGuard guard) {
   meta::Transaction transaction;
   if (!disk.value.is_deleted()) {
     VARVE_CO_ASSIGN_OR_RETURN(transaction, co_await prepare_deletion(meta, disk.value, now));
   }
-  remove_disk_record(transaction, disk);
+  remove_disk_record(transaction, disk, cluster_version);
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,
       co_await meta::commit_transaction(meta, {.guard = guard}, std::move(transaction)));

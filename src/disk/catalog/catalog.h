@@ -2,6 +2,7 @@
 
 #include "disk/catalog/disk_record.pb.h"
 #include "log/stream_record.pb.h"
+#include "meta/cluster/cluster_version.h"
 #include "meta/cluster_clock.h"
 #include "meta/operation_guard.h"
 #include "meta/transactions.h"
@@ -53,6 +54,13 @@ Task<Result<meta::Revision>> read_current_revision(meta::MetaStore& meta);
 Task<Result<std::vector<meta::KeyValue>>> read_current_values(meta::MetaStore& meta,
                                                               std::vector<std::string> keys);
 
+// Removes those of entries that still have their revisions.
+Task<Status> remove_unchanged_keys(meta::MetaStore& meta, std::vector<meta::KeyValue> entries);
+// Returns the state of each of keys at revision, which has completed.
+Task<Result<std::vector<meta::KeyValue>>> read_values_at(meta::MetaStore& meta,
+                                                         std::vector<std::string> keys,
+                                                         meta::Revision revision);
+
 // Returns the disk or image that has name at some moment during the call. Its record may be stale.
 Task<Result<VersionedDisk>> find_live_disk(meta::MetaStore& meta, std::string name);
 // Costs etcd no write if it finds a disk, but that may be a deleted one that had name. An image and
@@ -86,7 +94,8 @@ Task<Result<StreamRecords>> read_stream_records(meta::MetaStore& meta, meta::Rev
 // Adds record to the image index. transaction must compare the revision of record.
 void add_image_key(meta::Transaction& transaction, const DiskRecord& record);
 // Adds the removal of disk's record to transaction.
-void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& disk);
+void remove_disk_record(meta::Transaction& transaction, const VersionedDisk& disk,
+                        meta::ClusterVersion cluster_version);
 
 // Marks record as deleted, and returns the transaction that frees its name. The caller adds the
 // write of record, whose revision guards the name.
@@ -95,6 +104,7 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
 
 // Removes the record of disk, and its name if it has one. Returns false if the record has changed.
 Task<Result<bool>> try_drop_disk(meta::MetaStore& meta, VersionedDisk disk, meta::ClusterTime now,
+                                 meta::ClusterVersion cluster_version,
                                  meta::OperationGuard guard = {});
 
 struct PublishedHead {

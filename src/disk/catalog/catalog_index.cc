@@ -34,7 +34,7 @@ std::string format_index_key(DiskKind kind, std::string_view scoped_name) {
                            scoped_name);
 }
 
-// Omits the disks that have been purged since, and the names that an operation has only reserved.
+// Reads at the revision of intents. Omits the names that an operation has only reserved.
 Task<Result<std::vector<DiskRecord>>> read_indexed_records(meta::MetaStore& meta,
                                                            std::vector<meta::KeyValue> entries,
                                                            DiskKind kind,
@@ -55,7 +55,8 @@ Task<Result<std::vector<DiskRecord>>> read_indexed_records(meta::MetaStore& meta
     }
     keys.push_back(get_disk_key(DiskId{name.value.disk_id()}));
   }
-  VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await read_current_values(meta, std::move(keys)));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto values,
+                            co_await read_values_at(meta, std::move(keys), intents.get_revision()));
   std::vector<DiskRecord> records;
   for (size_t index = 0; index < values.size(); ++index) {
     if (values[index].exists()) {

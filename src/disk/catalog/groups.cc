@@ -280,4 +280,13 @@ Task<Status> delete_group(meta::MetaStore& meta, std::string name, meta::Operati
   co_return co_await change_group(meta, name, guard, remove);
 }
 
+Task<Status> check_group_is_absent(meta::MetaStore& meta, std::string name) {
+  std::vector<std::string> keys{get_group_key(name)};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(std::move(keys)));
+  if (values.front().exists()) {
+    co_return make_error(StatusCode::kAlreadyExists, "a group named '{}' already exists", name);
+  }
+  co_return Status();
+}
+
 }  // namespace varve::disk

@@ -54,5 +54,7 @@ Task<Status> set_group_members(meta::MetaStore& meta, std::string name,
                                std::vector<std::string> disk_names,
                                meta::OperationGuard guard = {});
 Task<Status> delete_group(meta::MetaStore& meta, std::string name, meta::OperationGuard guard = {});
+// Returns kAlreadyExists if a group has name.
+Task<Status> check_group_is_absent(meta::MetaStore& meta, std::string name);
 
 }  // namespace varve::disk

@@ -2,8 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
+#include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/attachment_ids.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/restore_change.h"
 #include "meta/transaction_runner.h"
 
@@ -112,8 +114,10 @@ Task<Result<DiskRecord>> resolve_hold(meta::MetaStore& meta, DiskRecord record) 
   co_return record;
 }
 
-void add_disk_creation(meta::Transaction& transaction, const Intent& intent) {
-  const DiskRecord& record = intent.disk();
+void add_disk_creation(meta::Transaction& transaction, const Intent& intent,
+                       const ProjectRecord& project) {
+  DiskRecord record = intent.disk();
+  fit_rate_limits(record, project.quota());
   NameRecord name_record;
   name_record.set_disk_id(record.id());
   transaction.mutations.push_back({get_name_key(record.name()), name_record.SerializeAsString()});
@@ -127,7 +131,11 @@ Task<Result<meta::Transaction>> resolve_reservation(meta::MetaStore& meta, std::
                             co_await wait_for_committed_intent(meta, hold));
   meta::Transaction transaction;
   transaction.require_revision(get_name_key(name), reservation.revision);
-  if (intent) add_disk_creation(transaction, *intent);
+  if (intent) {
+    VARVE_CO_ASSIGN_OR_RETURN(const ProjectRecord project,
+                              co_await require_project(meta, name, transaction));
+    add_disk_creation(transaction, *intent, project);
+  }
   transaction.mutations.push_back({intent ? get_intent_key(hold) : get_name_key(name), {}});
   co_return transaction;
 }

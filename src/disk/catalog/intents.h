@@ -1,6 +1,7 @@
 #pragma once
 
 #include "disk/catalog/operation_records.h"
+#include "disk/catalog/project_record.pb.h"
 
 // An operation holds each of its disks, or reserves its name, by an OperationHold in that record.
 // The hold refers to an Intent, which has the disk's state after a commit.
@@ -21,9 +22,11 @@ Task<Result<std::map<size_t, Intent>>> read_intents(meta::MetaStore& meta, std::
 // nothing. kAborted means that record is stale.
 Task<Result<DiskRecord>> resolve_hold(meta::MetaStore& meta, DiskRecord record);
 
-// Adds the name and the record of the intent's new disk. The caller adds a comparison that shows
-// that the name is still reserved.
-void add_disk_creation(meta::Transaction& transaction, const Intent& intent);
+// Adds the name and the record of the intent's new disk, with rate limits that fit the quota of
+// project. The caller adds comparisons of project, and one that shows that the name is still
+// reserved.
+void add_disk_creation(meta::Transaction& transaction, const Intent& intent,
+                       const ProjectRecord& project);
 // Waits for the decision of the operation that has reserved name, and returns the transaction that
 // creates the disk or frees the name. kAborted means that reservation is stale.
 Task<Result<meta::Transaction>> resolve_reservation(meta::MetaStore& meta, std::string name,
@@ -39,6 +42,7 @@ class CommittedIntents {
   CommittedIntents(meta::MetaStore& meta, meta::Revision revision)
       : meta_(meta), revision_(revision) {}
 
+  meta::Revision get_revision() const { return revision_; }
   // Returns null unless the operation of hold had committed.
   Task<Result<const Intent*>> find_intent(OperationHold hold);
   // The result must not be written.

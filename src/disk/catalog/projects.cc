@@ -1,17 +1,21 @@
 #include "disk/catalog/projects.h"
 
+#include <set>
+
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
-#include "base/slices.h"
 #include "disk/catalog/groups.h"
 #include "disk/catalog/quota.h"
+#include "disk/catalog/removed_disks.h"
 #include "meta/transaction_runner.h"
 
 namespace varve::disk {
 namespace {
 
-constexpr size_t max_removal_count_per_transaction = 100;
+constexpr const char* token_key_prefix = "tokens/";
+// The keys below these, a project's name and a slash can outlast the project.
+constexpr std::array remains_key_prefixes{token_key_prefix, removed_disk_key_prefix};
 
 Task<Status> check_project_is_empty(meta::MetaStore& meta, std::string project_name,
                                     meta::Revision revision) {
@@ -32,17 +36,17 @@ Task<Status> check_project_is_empty(meta::MetaStore& meta, std::string project_n
   co_return Status();
 }
 
-Task<Status> remove_all_tokens(meta::MetaStore& meta, std::string project_name,
-                               meta::Revision revision, meta::OperationGuard guard) {
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult tokens,
-                            co_await meta.list(get_token_key(project_name, ""), revision));
-  for (const auto slice :
-       split_into_slices(std::span(tokens.entries), max_removal_count_per_transaction)) {
-    meta::Transaction transaction;
-    for (const meta::KeyValue& entry : slice)
-      transaction.mutations.push_back({entry.key, std::nullopt});
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await meta::commit_transaction(meta, {.guard = guard}, std::move(transaction)));
+// Does nothing if a project has project_name. Each key's revision shows that no later one wrote it.
+Task<Status> remove_remains(meta::MetaStore& meta, std::string project_name) {
+  std::vector<std::string> keys{get_project_key(project_name)};
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult state,
+                            co_await meta.get_current_snapshot(std::move(keys)));
+  if (state.entries.front().exists() || project_name == default_project_name) co_return Status();
+  for (const char* prefix : remains_key_prefixes) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const meta::ListResult remains,
+        co_await meta.list(fmt::format("{}{}/", prefix, project_name), state.revision));
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_unchanged_keys(meta, remains.entries));
   }
   co_return Status();
 }
@@ -54,7 +58,7 @@ std::string get_project_key(std::string_view project_name) {
 }
 
 std::string get_token_key(std::string_view project_name, std::string_view token_name) {
-  return fmt::format("tokens/{}/{}", project_name, token_name);
+  return fmt::format("{}{}/{}", token_key_prefix, project_name, token_name);
 }
 
 std::string get_project_activity_key(std::string_view project_name) {
@@ -105,6 +109,7 @@ Task<Result<std::vector<ProjectRecord>>> list_projects(meta::MetaStore& meta,
 Task<Status> create_project(meta::MetaStore& meta, ProjectRecord record,
                             meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(record.name()));
+  VARVE_CO_RETURN_IF_ERROR(co_await remove_remains(meta, record.name()));
   const std::string key = get_project_key(record.name());
   const auto create = [&](meta::Attempt& attempt) -> Task<Status> {
     VARVE_CO_ASSIGN_OR_RETURN(const auto existing,
@@ -120,20 +125,20 @@ Task<Status> create_project(meta::MetaStore& meta, ProjectRecord record,
   co_return get_status(co_await meta::run_transaction(meta, {.guard = std::move(guard)}, create));
 }
 
-Task<Result<Quota>> change_quota(meta::MetaStore& meta, std::string project_name,
-                                 std::function<void(Quota&)> mutate, meta::OperationGuard guard) {
+Task<Status> change_quota(meta::MetaStore& meta, std::string project_name,
+                          std::function<void(Quota&)> mutate, bool fits_disks,
+                          meta::OperationGuard guard) {
   VARVE_CO_RETURN_IF_ERROR(validate_name(project_name));
-  const auto change = [&](VersionedProject& project) -> Status {
-    if (!project.exists() && project_name != default_project_name)
-      return make_missing_project_error(project_name);
-    project.value.set_name(project_name);
+  const auto change = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
+                              co_await attempt.read(get_project_key(project_name)));
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedProject project, parse_project(project_name, entry));
     mutate(*project.value.mutable_quota());
-    return {};
+    attempt.put_message(entry.key, project.value);
+    if (fits_disks) attempt.put(unfitted_project_key_prefix + project_name, "");
+    co_return Status();
   };
-  VARVE_CO_ASSIGN_OR_RETURN(const VersionedProject project,
-                            co_await meta::update_message<ProjectRecord>(
-                                meta, {.guard = guard}, get_project_key(project_name), change));
-  co_return project.value.quota();
+  co_return get_status(co_await meta::run_transaction(meta, {.guard = std::move(guard)}, change));
 }
 
 Task<Status> delete_project(meta::MetaStore& meta, std::string project_name,
@@ -152,12 +157,51 @@ Task<Status> delete_project(meta::MetaStore& meta, std::string project_name,
       VARVE_CO_RETURN_IF_ERROR(co_await attempt.read(activity_key));
     VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
     VARVE_CO_RETURN_IF_ERROR(co_await check_project_is_empty(meta, project_name, revision));
-    VARVE_CO_RETURN_IF_ERROR(co_await remove_all_tokens(meta, project_name, revision, guard));
     attempt.remove(project.key);
     attempt.remove(activity_key);
     co_return Status();
   };
-  co_return get_status(co_await meta::run_transaction(meta, {.guard = guard}, remove));
+  VARVE_CO_RETURN_IF_ERROR(co_await meta::run_transaction(meta, {.guard = guard}, remove));
+  // After an error, the controller or the next creation of that name removes them.
+  (co_await remove_remains(meta, project_name)).IgnoreError();
+  co_return Status();
+}
+
+Task<Status> remove_remains_of_deleted_projects(meta::MetaStore& meta) {
+  std::set<std::string> names;
+  for (const std::string_view prefix : remains_key_prefixes) {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult hints,
+                              co_await meta.list(std::string(prefix)));
+    for (const meta::KeyValue& entry : hints.entries)
+      names.insert(entry.key.substr(prefix.size(), entry.key.rfind('/') - prefix.size()));
+  }
+  if (names.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult projects,
+                            co_await meta.list(get_project_key("")));
+  for (const meta::KeyValue& entry : projects.entries)
+    names.erase(entry.key.substr(get_project_key("").size()));
+  for (const std::string& name : names)
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_remains(meta, name));
+  co_return Status();
+}
+
+Task<Result<meta::Versioned<TokenRecord>>> read_valid_token(meta::MetaStore& meta,
+                                                            std::string project_name,
+                                                            std::string token_name, ReadMode mode) {
+  std::vector<std::string> keys{get_project_key(project_name),
+                                get_token_key(project_name, token_name)};
+  Task<Result<std::vector<meta::KeyValue>>> read = mode == ReadMode::current
+                                                       ? meta.get_current(std::move(keys))
+                                                       : meta.get_many(std::move(keys));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await std::move(read));
+  VARVE_CO_ASSIGN_OR_RETURN(auto token, meta::parse_versioned<TokenRecord>(values[1]));
+  const Result<VersionedProject> project = parse_project(project_name, values[0]);
+  if (!absl::IsNotFound(project.status())) VARVE_CO_RETURN_IF_ERROR(project.status());
+  if ((!project.ok() || project->value.id() != token.value.project_id()) &&
+      is_rule_enforced("disk.token_needs_its_project")) {
+    token = {};
+  }
+  co_return token;
 }
 
 Task<Result<TokenRecord>> add_token(meta::MetaStore& meta, TokenRecord token,

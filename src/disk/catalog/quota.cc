@@ -223,6 +223,16 @@ Status check_max_bytes_per_second(const ProjectRecord& project, uint64_t max_byt
                     project.quota().max_bytes_per_second());
 }
 
+Task<Result<ProjectRecord>> require_project(meta::MetaStore& meta, std::string scoped_name,
+                                            meta::Transaction& transaction) {
+  const std::string key = get_project_key(get_project_name(scoped_name));
+  VARVE_CO_ASSIGN_OR_RETURN(VersionedProject project,
+                            co_await read_record<ProjectRecord>(meta, key, ReadMode::current));
+  if (is_rule_enforced("disk.rate_limits_compare_project"))
+    transaction.require_revision(key, project.revision);
+  co_return std::move(project.value);
+}
+
 void fit_rate_limits(DiskRecord& disk, const Quota& quota) {
   if (disk.is_image()) return;
   DiskSettings& settings = *disk.mutable_settings();

@@ -26,6 +26,11 @@ inline constexpr uint64_t min_deleted_disk_limit = 10'000;
 Status check_retention(const ProjectRecord& project, uint64_t retention_ns);
 Status check_max_iops(const ProjectRecord& project, uint64_t max_iops);
 Status check_max_bytes_per_second(const ProjectRecord& project, uint64_t max_bytes_per_second);
+// Returns the current project of scoped_name, and makes transaction compare it. Every transaction
+// that sets a disk's rate limits does this, so that one which follows a change of the quota fits
+// that, and the change lists the disks of all others. An absent project has no quota.
+Task<Result<ProjectRecord>> require_project(meta::MetaStore& meta, std::string scoped_name,
+                                            meta::Transaction& transaction);
 // These lower settings to the quota. The retention is lowered only for a new disk.
 void fit_rate_limits(DiskRecord& disk, const Quota& quota);
 void fit_settings(DiskRecord& disk, const Quota& quota);

@@ -101,6 +101,7 @@ Task<Status> DiskAdmin::change_settings(std::string name, SettingsChange change,
   if (change.labels) *settings.mutable_label_change() = *change.labels;
   if (change.is_excluded_from_backup)
     settings.set_is_excluded_from_backup(*change.is_excluded_from_backup);
+  settings.set_only_fits_rate_limits(change.only_fits_rate_limits);
   settings.set_refuses_shorter_retention(change.refuses_shorter_retention);
   co_return (co_await server_.call_owner(request)).status();
 }

@@ -38,6 +38,7 @@ struct SettingsChange {
   std::optional<uint64_t> max_iops;
   std::optional<uint64_t> max_bytes_per_second;
   std::optional<LabelChange> labels = {};
+  bool only_fits_rate_limits = false;  // As in OwnerRequest::ChangeSettings.
   bool refuses_shorter_retention = false;
   std::optional<bool> is_excluded_from_backup = {};
 };

@@ -1,6 +1,5 @@
 #include "disk/operations/disk_deletion.h"
 
-#include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/quota.h"
@@ -43,7 +42,7 @@ Task<Status> try_delete_disk(DiskServer& server, VersionedDisk disk, bool is_ret
   if (keeps_history) {
     transaction.put(key, disk.revision, record.SerializeAsString());
   } else {
-    remove_disk_record(transaction, disk);
+    remove_disk_record(transaction, disk, context.membership.get_cluster_version());
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,
@@ -78,9 +77,6 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Opera
       meta::KeyValue reservation,
       co_await reserve_disk(context.meta, disk.value.name(), get_provisioned_bytes(disk.value),
                             Growth::undeleted_disk, guard));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const VersionedProject project,
-      co_await read_project(context.meta, std::string(get_project_name(disk.value.name()))));
   while (disk.value.is_deleted()) {
     VARVE_CO_RETURN_IF_ERROR(
         co_await read_settled_name(context.meta, disk.value.name(), ReadMode::current));
@@ -93,15 +89,19 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Opera
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
     // An older release may have deleted the disk without a fence.
     disk.value.set_first_writable_epoch(disk.value.epoch() + 1);
-    fit_rate_limits(disk.value, project.value.quota());
     disk.value.clear_is_deleted();
     disk.value.clear_deleted_at_ns();
     disk.value.clear_deleted_at_uptime_ns();
+    const std::string key = get_disk_key(DiskId{disk.value.id()});
     meta::Transaction transaction;
-    transaction.put(get_disk_key(DiskId{disk.value.id()}), disk.revision,
-                    disk.value.SerializeAsString());
+    transaction.require_revision(key, disk.revision);
     transaction.put(get_name_key(disk.value.name()), meta::Revision{},
                     name_record.SerializeAsString());
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const ProjectRecord project,
+        co_await require_project(context.meta, disk.value.name(), transaction));
+    fit_rate_limits(disk.value, project.quota());
+    transaction.mutations.push_back({key, disk.value.SerializeAsString()});
     transaction.mutations.push_back({get_deleted_name_key(disk.value), std::nullopt});
     VARVE_CO_ASSIGN_OR_RETURN(
         const meta::CommitResult result,
@@ -128,7 +128,7 @@ Task<Status> purge_disk(ServerContext& context, std::string name, meta::Operatio
     }
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk->value));
     meta::Transaction transaction;
-    remove_disk_record(transaction, *disk);
+    remove_disk_record(transaction, *disk, context.membership.get_cluster_version());
     VARVE_CO_ASSIGN_OR_RETURN(
         const meta::CommitResult result,
         co_await meta::commit_transaction(context.meta, {.guard = guard}, std::move(transaction)));

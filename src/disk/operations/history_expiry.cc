@@ -64,7 +64,8 @@ Task<Status> drop_disk(ServerContext& context, VersionedDisk disk) {
                                                         context.meta, DiskId{disk.value.id()}));
     if (is_needed) co_return Status();
   }
-  co_return (co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time()))
+  co_return (co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time(),
+                                    context.membership.get_cluster_version()))
       .status();
 }
 

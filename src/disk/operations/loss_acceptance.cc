@@ -152,7 +152,8 @@ Task<Status> try_discard_disk_record(ServerContext& context, DiskId id,
   VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
   VARVE_CO_ASSIGN_OR_RETURN(
       const bool is_dropped,
-      co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time(), guard));
+      co_await try_drop_disk(context.meta, std::move(disk), context.get_cluster_time(),
+                             context.membership.get_cluster_version(), guard));
   co_return is_dropped ? Status() : absl::AbortedError("the disk has changed meanwhile");
 }
 
@@ -195,7 +196,8 @@ Task<Result<bool>> try_discard_disk_with_lost_head(ServerContext& context, DiskI
   // The comparison of the record shows that the head was a root throughout, and so was not swept.
   VARVE_CO_ASSIGN_OR_RETURN(
       const bool is_dropped,
-      co_await try_drop_disk(context.meta, disk, context.get_cluster_time(), guard));
+      co_await try_drop_disk(context.meta, disk, context.get_cluster_time(),
+                             context.membership.get_cluster_version(), guard));
   if (is_dropped) co_return true;
   co_return absl::AbortedError("the disk has changed meanwhile");
 }

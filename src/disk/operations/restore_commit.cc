@@ -2,6 +2,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/groups.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/restore_change.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/catalog/retry.h"
@@ -170,21 +171,27 @@ class RestoreCommit {
     VARVE_CO_RETURN_IF_ERROR(co_await execution_.write_payload(parts));
     OperationRecord& record = execution_.get_record();
     record.set_result_part_count(parts.size());
+    if (record.new_group_name().empty())
+      co_return co_await execution_.change_state(OperationRecord::COMMITTED);
+    co_return co_await retry_with_backoff(context_.options.operation_timeout, [&](bool is_retry) {
+      return try_commit_group(is_retry);
+    });
+  }
+
+  // The disks of a group fit into this transaction, so the group never names an absent disk.
+  Task<Status> try_commit_group(bool is_retry) {
+    const std::string name = execution_.get_record().new_group_name();
+    if (is_retry) VARVE_CO_RETURN_IF_ERROR(co_await check_group_is_absent(context_.meta, name));
     meta::Transaction transaction;
-    if (!record.new_group_name().empty()) {
-      // The disks of a group fit into this transaction, so the group never names an absent disk.
-      std::vector<DiskRecord> disks;
-      for (const Intent& intent : intents_) {
-        add_disk_creation(transaction, intent);
-        disks.push_back(intent.disk());
-      }
-      add_group_creation(transaction, record.new_group_name(), disks);
+    VARVE_CO_ASSIGN_OR_RETURN(const ProjectRecord project,
+                              co_await require_project(context_.meta, name, transaction));
+    std::vector<DiskRecord> disks;
+    for (const Intent& intent : intents_) {
+      add_disk_creation(transaction, intent, project);
+      disks.push_back(intent.disk());
     }
-    const Status status =
-        co_await execution_.change_state(OperationRecord::COMMITTED, std::move(transaction));
-    if (!absl::IsAborted(status)) co_return status;
-    co_return make_error(StatusCode::kAlreadyExists, "a group named '{}' already exists",
-                         record.new_group_name());
+    add_group_creation(transaction, name, disks);
+    co_return co_await execution_.change_state(OperationRecord::COMMITTED, std::move(transaction));
   }
 
   OperationExecution& execution_;

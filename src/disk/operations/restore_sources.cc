@@ -58,12 +58,7 @@ Task<Result<RestoreList>> list_group_members(meta::MetaStore& meta, RestoreMembe
   }
   if (!request.new_name().empty()) {
     VARVE_CO_RETURN_IF_ERROR(validate_scoped_name(request.new_name()));
-    std::vector<std::string> keys{get_group_key(request.new_name())};
-    VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(std::move(keys)));
-    if (values.front().exists()) {
-      co_return make_error(StatusCode::kAlreadyExists, "a group named '{}' already exists",
-                           request.new_name());
-    }
+    VARVE_CO_RETURN_IF_ERROR(co_await check_group_is_absent(meta, request.new_name()));
   }
   RestoreList list;
   for (const DiskRecord& disk : group.members) {

@@ -6,6 +6,7 @@
 #include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/labels.h"
+#include "disk/catalog/quota.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/compat/recorded_detachments.h"
 #include "disk/protocol/owner_protocol.h"
@@ -147,6 +148,15 @@ class OwnerOperation {
                            "only the role admin may lower the retention of '{}' from {}",
                            disk_.record.value.name(), format_duration(Duration(retention_ns)));
     }
+    meta::Transaction transaction;
+    Quota quota;
+    if (request.has_max_iops() || request.has_max_bytes_per_second()) {
+      VARVE_CO_ASSIGN_OR_RETURN(
+          const ProjectRecord project,
+          co_await require_project(context_.meta, disk_.record.value.name(), transaction));
+      quota = project.quota();
+      if (disk_.is_closed()) co_return absl::AbortedError("the owner has been fenced");
+    }
     Semaphore::Permit lock;
     if (request.has_retention_ns()) {
       // The fold applies the retention that it finds, so earlier writes are folded first.
@@ -162,11 +172,13 @@ class OwnerOperation {
       VARVE_CO_RETURN_IF_ERROR(apply_label_change(settings, request.label_change()));
     if (request.has_is_excluded_from_backup())
       settings.set_is_excluded_from_backup(request.is_excluded_from_backup());
-    if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
-    if (request.has_max_bytes_per_second()) {
-      settings.set_max_bytes_per_second(request.max_bytes_per_second());
+    if (!request.only_fits_rate_limits()) {
+      if (request.has_max_iops()) settings.set_max_iops(request.max_iops());
+      if (request.has_max_bytes_per_second())
+        settings.set_max_bytes_per_second(request.max_bytes_per_second());
     }
-    meta::Transaction transaction;
+    // The sender has checked the quota, but that may have been lowered since.
+    fit_rate_limits(record, quota);
     guard_.add_comparison(transaction);
     VARVE_CO_RETURN_IF_ERROR(
         co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));

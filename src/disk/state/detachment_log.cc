@@ -90,6 +90,17 @@ void copy_owner_state(const StreamState& stream, const OwnedDisk& disk, DiskReco
   *record.mutable_floor_leads() = disk.floor_leads;
   record.set_read_count(disk.reads.request_count);
   record.set_read_bytes(disk.reads.byte_count);
+  history::WriteTotals totals = disk.history->get_head().totals;
+  // A full store may have no space to fold these before the record is removed.
+  if (record.is_deleted()) {
+    for (const UnfoldedEntry& entry : disk.unfolded.get_entries()) {
+      if (entry.header.operation != Operation::write) continue;
+      ++totals.write_count;
+      totals.written_bytes += entry.header.length;
+    }
+  }
+  record.set_write_count(totals.write_count);
+  record.set_written_bytes(totals.written_bytes);
   update_recorded_detachments(record, disk.attachments.get_detachments(),
                               /*adds_detachments=*/!can_log_detachments(stream));
 }
