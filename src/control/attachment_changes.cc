@@ -2,10 +2,10 @@
 
 #include "base/parse.h"
 #include "base/project_name.h"
-#include "control/compat/separate_grant_changes.h"
 #include "control/grants.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/head_pins.h"
+#include "disk/compat/separate_grant_changes.h"
 
 namespace varve::control {
 namespace {
@@ -16,7 +16,8 @@ Task<Status> detach_disk(meta::NodeContext context, DiskAdminProxy disks,
       const disk::NamedAttachment named,
       co_await disks.call_on_admin_loop(&disk::DiskAdmin::detach_disk, name, is_forced, guard));
   if (!named.has_made_grant()) co_return Status();
-  co_return co_await remove_grant_after_detach(context.meta, name, named.host(), guard);
+  co_return co_await disk::remove_grant_after_detach(context.meta, name.disk_id, name.format(),
+                                                     named.host(), name.disk_name, guard);
 }
 
 Task<Result<exports::AttachmentName>> attach_disk(meta::NodeContext context, DiskAdminProxy disks,
@@ -29,11 +30,21 @@ Task<Result<exports::AttachmentName>> attach_disk(meta::NodeContext context, Dis
   attach.set_host(request.host());
   attach.set_is_migration(request.is_migration());
   attach.set_is_forced(request.is_forced());
-  if (uses_grants && !context.membership.has_version(meta::ClusterVersion::v4))
-    co_return co_await attach_and_then_grant(context.meta, disks, record, attach, guard);
-  attach.set_uses_grants(uses_grants);
-  co_return co_await disks.call_on_admin_loop(&disk::DiskAdmin::attach_found_disk, record, attach,
-                                              guard);
+  attach.set_uses_grants(uses_grants && context.membership.has_version(meta::ClusterVersion::v4));
+  meta::Transaction later_grant;
+  if (uses_grants && !attach.uses_grants()) {
+    VARVE_CO_ASSIGN_OR_RETURN(later_grant,
+                              co_await disk::prepare_grant(context.meta, request.host(), record));
+    attach.set_makes_grant(!later_grant.mutations.empty());
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(const exports::AttachmentName name,
+                            co_await disks.call_on_admin_loop(&disk::DiskAdmin::attach_found_disk,
+                                                              record, attach, guard));
+  if (attach.makes_grant()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await disk::add_grant_after_attach(
+        context.meta, std::move(later_grant), name.format(), request.host(), record.name(), guard));
+  }
+  co_return name;
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-varve_add_library(varve_history varve_log varve_meta_time)
+varve_add_library(varve_disk_catalog_compat varve_history varve_log varve_meta_time)

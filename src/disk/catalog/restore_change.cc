@@ -1,8 +1,8 @@
 #include "disk/catalog/restore_change.h"
 
 #include "base/safety_rule.h"
+#include "disk/catalog/compat/fenced_direct_clients.h"
 #include "disk/catalog/history_quota.h"
-#include "disk/compat/fenced_direct_clients.h"
 
 namespace varve::disk {
 

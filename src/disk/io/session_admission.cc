@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "disk/compat/fenced_direct_clients.h"
+#include "disk/catalog/compat/fenced_direct_clients.h"
 #include "disk/io/disk_attachment.h"
 #include "exports/attachment_name.h"
 

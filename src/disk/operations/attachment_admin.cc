@@ -1,9 +1,9 @@
 #include "disk/operations/attachment_admin.h"
 
 #include "base/parse.h"
+#include "disk/catalog/compat/fenced_direct_clients.h"
 #include "disk/catalog/grant_records.h"
 #include "disk/catalog/retry.h"
-#include "disk/compat/fenced_direct_clients.h"
 #include "disk/server/disk_server.h"
 #include "history/history_queries.h"
 #include "meta/transaction_runner.h"

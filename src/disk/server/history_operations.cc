@@ -1,9 +1,9 @@
 #include "disk/server/history_operations.h"
 
 #include "base/safety_rule.h"
+#include "disk/catalog/compat/fenced_direct_clients.h"
 #include "disk/catalog/history_quota.h"
 #include "disk/catalog/restore_change.h"
-#include "disk/compat/fenced_direct_clients.h"
 #include "disk/state/attachment_rules.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"

@@ -1,1 +1,0 @@
-varve_add_library(varve_control)
