@@ -161,6 +161,96 @@ TEST(QuotaRuleTest, DeletedProjectLeavesNoDiskBehind) {
   });
 }
 
+TEST_F(QuotaTest, RefusedDeletionOfAProjectKeepsItsTokens) {
+  cluster_.set_commit_fault("projects/", [] { return CommitFault::hold; });
+  cluster_.call({"DELETE", acme, "", "", "Prefer: respond-async\r\n"});
+  ASSERT_TRUE(cluster_.run_until([&] { return cluster_.get_etcd().get_held_commit_count() == 1; }));
+  cluster_.expect_success(make_creation("a", 1, 1));
+  cluster_.get_etcd().release_held_commits();
+  cluster_.run_for(5s);
+  EXPECT_THAT(call("GET", "/disks/a"), HasStatus(200));
+}
+
+TEST(QuotaRuleTest, InterruptedDeletionOfAProjectLeavesNoValidToken) {
+  expect_rule_is_necessary("disk.token_needs_its_project", "was accepted", [] {
+    for (const bool is_name_reused : {true, false}) {
+      ApiCluster cluster;
+      const std::string token = cluster.issue_token("acme", "admin");
+      cluster.set_commit_fault("tokens/", [&] {
+        cluster.schedule_after(0s, [&] { cluster.get_host(1).kill(); });
+        return CommitFault::lose_request;
+      });
+      cluster.call({"DELETE", acme, "", "", "", 1});
+      EXPECT_EQ(cluster.count_keys("tokens/"), 1);
+      if (cluster.call({"GET", acme, "", token}).status != 401)
+        return absl::InternalError("the token of a deleted project was accepted");
+      if (is_name_reused) {
+        cluster.expect_success({"POST", "/v1/projects", R"({"name": "acme"})"});
+      } else {
+        cluster.run_for(11min);
+      }
+      EXPECT_EQ(cluster.count_keys("tokens/"), 0);
+    }
+    return Status();
+  });
+}
+
+// The commit of request is delayed until the quota has been lowered.
+Status lower_quota_during_request(TestRequest request, const std::string& key_prefix,
+                                  const std::string& disk_name) {
+  ApiCluster cluster;
+  cluster.expect_success({"PATCH", acme, R"({"max_iops": 5000})"});
+  for (const char* name : {"a", "deleted"}) cluster.create_disk(acme, name);
+  cluster.expect_success({"DELETE", acme + "/disks/deleted"});
+  cluster.expect_success({"POST", acme + "/groups", R"({"name": "g", "disks": ["a"]})"});
+  cluster.expect_success({"POST", acme + "/groups/g/snapshots", R"({"name": "s"})"});
+  // The change of the quota then finds nothing to lower.
+  if (request.method == "PATCH")
+    cluster.expect_success({"PATCH", acme + "/disks/a", R"({"max_iops": 10})"});
+  cluster.set_commit_fault(key_prefix, [] { return CommitFault::hold; });
+  request.path = acme + request.path;
+  request.headers = "Prefer: respond-async\r\n";
+  const TestResponse response = cluster.call(request);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_etcd().get_held_commit_count() == 1; }));
+  const TestResponse lowering = cluster.call({"PATCH", acme, R"({"max_iops": 100})", "", "", 1});
+  EXPECT_THAT(lowering, HasStatus(200));
+  cluster.get_etcd().release_held_commits();
+  cluster.wait_for_operation(response, 0);
+  const nlohmann::json max_iops =
+      cluster.expect_success({"GET", acme + "/disks/" + disk_name})["max_iops"];
+  return max_iops == 100 ? Status()
+                         : make_error(StatusCode::kInternal, "max_iops={}", max_iops.dump());
+}
+
+TEST(QuotaRuleTest, NoRateLimitPassesAConcurrentlyLoweredQuota) {
+  const std::tuple<TestRequest, std::string, std::string> cases[] = {
+      {{"POST", "/disks:restore", R"({"restores": [{"name": "a", "sequence": 0, "as": "b"}]})"},
+       "project_names/",
+       "b"},
+      {{"POST", "/disks/deleted:undelete"}, "project_names/", "deleted"},
+      {{"PATCH", "/disks/a", R"({"max_iops": 5000})"}, "disks/", "a"}};
+  for (const auto& test_case : cases) {
+    SCOPED_TRACE(std::get<0>(test_case).path);
+    EXPECT_OK(std::apply(lower_quota_during_request, test_case));
+  }
+  expect_rule_is_necessary("disk.rate_limits_compare_project", "max_iops=5000",
+                           [&] { return std::apply(lower_quota_during_request, cases[1]); });
+  EXPECT_OK(lower_quota_during_request(
+      {"POST", "/groups/g:restore", R"({"snapshot": "s", "as": "h"})"}, "project_groups/", "h-a"));
+}
+
+TEST_F(QuotaTest, ControllerLowersTheRateLimitsAfterAnInterruptedChangeOfTheQuota) {
+  cluster_.create_disk(acme, "a");
+  cluster_.set_commit_fault("projects/", [&] {
+    cluster_.schedule_after(0s, [&] { cluster_.get_host(1).kill(); });
+    return CommitFault::lose_reply;
+  });
+  cluster_.call({"PATCH", acme, R"({"max_iops": 100})", "", "", 1});
+  cluster_.run_for(11min);
+  EXPECT_EQ(call("GET", "/disks/a").body["max_iops"], 100);
+  EXPECT_EQ(cluster_.count_keys(disk::unfitted_project_key_prefix), 0);
+}
+
 TEST_F(QuotaTest, ProjectWithADeletedDiskCannotBeDeleted) {
   cluster_.create_disk(acme, "a");
   call("DELETE", "/disks/a");

@@ -1,6 +1,7 @@
 // Usage, latency and the history quota.
 
 #include "api/api_cluster.h"
+#include "disk/catalog/removed_disks.h"
 #include "nbd/nbd_client.h"
 
 namespace varve::api {
@@ -96,6 +97,52 @@ TEST_F(UsageTest, CountsRequestsAndByteHoursPerDiskAndKeepsThoseOfPurgedDisks) {
   EXPECT_EQ(last["history_bytes"], 0);
   EXPECT_EQ(last["provisioned_bytes"], mebibyte);
   EXPECT_GT(last["provisioned_byte_hours"], second["provisioned_byte_hours"]);
+}
+
+TEST(UsageRuleTest, RequestsAfterTheLastSampleOfARemovedDiskAreCountedOnce) {
+  expect_rule_is_necessary("disk.removal_keeps_usage", "usage=", [] {
+    UsageCluster cluster;
+    for (const std::string name : {"purged", "expired", "unsampled"}) {
+      cluster.expect_success(
+          {"POST", acme + "/disks",
+           json{{"name", name}, {"size_bytes", mebibyte}, {"retention_seconds", 5}}.dump()});
+      if (name != "unsampled") cluster.get_usage();
+      EXPECT_OK(cluster.write_bytes("acme/" + name, 8192));
+      EXPECT_OK(cluster.read_text("acme/" + name, 100));
+      cluster.expect_success({"DELETE", acme + "/disks/" + name});
+      if (name == "expired") {
+        EXPECT_TRUE(cluster.run_until([&] { return cluster.count_keys("disks/") == 0; }, 4min));
+      } else {
+        cluster.expect_success({"POST", acme + "/disks/" + name + ":purge"});
+      }
+    }
+    // The node that counts the last disk fails before it removes that disk's key.
+    cluster.run_for(2s);
+    cluster.set_commit_fault("usage/", [&] {
+      cluster.schedule_after(0s, [&] { cluster.get_host(1).kill(); });
+      return simulator::CommitFault::lose_reply;
+    });
+    cluster.call({"GET", acme + "/usage", "", "", "", 1});
+    for (int report_count = 0; report_count < 3; ++report_count) {
+      const json usage = cluster.get_usage();
+      if (usage["write_requests"] != 3 || usage["written_bytes"] != 3 * 8192 ||
+          usage["read_requests"] != 3 || !usage["disks"].empty() || usage["history_bytes"] != 0) {
+        return make_error(StatusCode::kInternal, "usage={}", usage.dump());
+      }
+    }
+    EXPECT_EQ(cluster.count_keys(disk::removed_disk_key_prefix), 0);
+    return Status();
+  });
+}
+
+TEST_F(UsageTest, LaterProjectOfTheSameNameIsNotChargedForARemovedDisk) {
+  cluster_.create_disk(acme, "a");
+  EXPECT_OK(cluster_.write_bytes("acme/a", 8192));
+  cluster_.expect_success({"DELETE", acme + "/disks/a"});
+  cluster_.expect_success({"POST", acme + "/disks/a:purge"});
+  cluster_.expect_success({"DELETE", acme});
+  cluster_.expect_success({"POST", "/v1/projects", R"({"name": "acme"})"});
+  EXPECT_EQ(cluster_.get_usage()["write_requests"], 0);
 }
 
 TEST(UsageRuleTest, ReadsAreCountedOnceAcrossATakeoverAndAMove) {
@@ -402,6 +449,42 @@ TEST_F(UsageTest, DataThatOnlySnapshotsAndImagesRetainCounts) {
 
   cluster_.expect_success({"POST", acme + "/images", R"({"name": "i", "source": "a"})"});
   EXPECT_GE(cluster_.get_usage()["history_bytes"], mebibyte + 8192 + 4096);
+}
+
+// The tenant overwrites its disk once per retention, and keeps each content by restoring it.
+Status keep_contents_by_restores() {
+  constexpr uint64_t size_bytes = 64 * kibibyte;
+  UsageCluster cluster;
+  cluster.set_history_quota(3 * size_bytes);
+  cluster.expect_success(
+      {"POST", acme + "/disks",
+       json{{"name", "a"}, {"size_bytes", size_bytes}, {"retention_seconds", 60}}.dump()});
+  std::vector<uint64_t> sequences;
+  while (sequences.size() < 9) {
+    const Status status = cluster.write_bytes("acme/a", size_bytes);
+    if (absl::IsResourceExhausted(status)) return sequences.size() >= 3 ? Status() : status;
+    VARVE_RETURN_IF_ERROR(status);
+    sequences.push_back(cluster.get_disk("a")["last_sequence"]);
+    for (int renewal_count = 0; renewal_count < 3; ++renewal_count) {
+      cluster.run_for(25s);
+      for (uint64_t& sequence : sequences) {
+        sequence = cluster.expect_success(
+            {"POST", acme + "/disks/a:restore",
+             json{{"sequence", sequence}, {"in_place", true}}.dump()})["last_sequence"];
+      }
+    }
+  }
+  return absl::InternalError("the history has three times the quota");
+}
+
+TEST(UsageRuleTest, StatesThatOnlyRestoresRetainCount) {
+  expect_rule_is_necessary("disk.quota_counts_restored_states", "three times",
+                           keep_contents_by_restores);
+}
+
+TEST(UsageRuleTest, RetainedStatesBeyondTheQuotaEndTheAllowances) {
+  expect_rule_is_necessary("disk.retained_states_end_allowances", "three times",
+                           keep_contents_by_restores);
 }
 
 }  // namespace

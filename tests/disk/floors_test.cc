@@ -384,6 +384,16 @@ TEST(FloorsTest, TimeWithinTheLeadOfAFloorIsRefused) {
         EXPECT_THAT(status.message(), HasSubstr("ambiguous"));
         EXPECT_THAT(cluster.run(cluster.cut_at(time_after)).status().message(),
                     HasSubstr("ambiguous"));
+        const EntryRange range{time_after, {}};
+        DiskAdmin& admin = cluster.get_admin();
+        EXPECT_THAT(
+            cluster.run_admin(admin.resolve_range(get_disk_name(1), range)).status().message(),
+            HasSubstr("ambiguous"));
+        EXPECT_THAT(
+            cluster.run_admin(admin.replay_entries(get_disk_name(1), range, get_disk_name(2), true))
+                .status()
+                .message(),
+            HasSubstr("ambiguous"));
         return cluster.run(cluster.cut_at(time_before)).status();
       });
 }

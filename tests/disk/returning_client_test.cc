@@ -368,5 +368,31 @@ TEST(OriginUpgradeTest, FencedConnectionOfVersion2BlocksEveryDirectClient) {
   EXPECT_OK(cluster.connect_stock(relay_address, "b"));
 }
 
+TEST(OriginUpgradeTest, FenceOfVersion2OutlastsEveryKindOfRestore) {
+  expect_rule_is_necessary("disk.restore_keeps_direct_client_fence", "was admitted", [] {
+    NbdDiskCluster cluster(false);
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("b"));
+    meta::MetaStore& meta = cluster.get_node(DiskCluster::node_count - 1).get_context().meta;
+    DiskRecord record = cluster.run_admin(find_live_disk(meta, "b")).value().value;
+    record.add_fenced_direct_writer_ids(1);
+    cluster.get_etcd().put(get_disk_key(DiskId{record.id()}), record.SerializeAsString());
+    OperationRequest request;
+    RestoreMember& member = *request.mutable_restore_list()->add_members();
+    member.set_source_name("b");
+    member.set_sequence(0);
+    for (const std::string id : {"unowned", "owned", ""}) {
+      DiskAdmin& admin = cluster.get_admin();
+      VARVE_RETURN_IF_ERROR(
+          id.empty()
+              ? cluster.run_admin(admin.restore_in_place({"b", SequenceNumber{0}}, false)).status()
+              : get_abort_status(cluster.run_admin(admin.run_operation(id, request)).value()));
+      if (!expect_refusal(cluster.connect_stock(relay_address, "b")).ok())
+        return absl::DataLossError("the fenced client was admitted");
+    }
+    EXPECT_EQ(cluster.get_last_sequence("b").value(), SequenceNumber{3});
+    return Status();
+  });
+}
+
 }  // namespace
 }  // namespace varve::disk

@@ -1,3 +1,5 @@
+#include <google/protobuf/text_format.h>
+
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
 #include "support/seed_range.h"
@@ -214,6 +216,50 @@ TEST(EtcdRecoveryTest, ForcedRecoverySuspendsCollectionUntilItIsConfirmed) {
     VARVE_RETURN_IF_ERROR(cluster.run(cluster.apply_change(change)));
     return cluster.collect_garbage();
   });
+}
+
+// A fold, both kinds of restore and the controller each apply the retention.
+TEST(EtcdRecoveryTest, ForcedRecoverySuspendsExpiryUntilItIsConfirmed) {
+  RecoveryCluster cluster(get_first_seed());
+  const auto apply_change = [&](const std::string& text) {
+    admin::Change change;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &change));
+    return cluster.run(cluster.apply_change(change), 2min);
+  };
+  const auto write_blocks = [&]() -> Status {
+    VARVE_ASSIGN_OR_RETURN(const auto client, cluster.connect_to_disk("b"));
+    for (uint64_t index = 0; index < 2; ++index)
+      VARVE_RETURN_IF_ERROR(cluster.write_block(*client, index));
+    cluster.run(client->disconnect());
+    return {};
+  };
+  const auto count_readable_states = [&] {
+    return std::ranges::count_if(std::array{"b@1", "b@snapshot:old"}, [&](const char* name) {
+      const auto client = cluster.connect_to_disk(name);
+      if (client.ok()) cluster.run((*client)->disconnect());
+      return client.ok();
+    });
+  };
+  ASSERT_OK(apply_change(
+      "create_disks { disks { name: 'b' size_bytes: 8192 retention_ns: 200000000000 } }"));
+  ASSERT_OK(write_blocks());
+  ASSERT_OK(apply_change("create_snapshot { name: 'old' version { name: 'b' } }"));
+  ASSERT_OK(apply_change("delete_snapshot { name: 'old' disk_name: 'b' }"));
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(accept_losses(cluster));
+  cluster.run_for(11min);
+  ASSERT_OK(
+      apply_change("run_operation { operation_id: 'id' request { restore_list { members { "
+                   "source_name: 'b' sequence: 2 } } } }"));
+  ASSERT_OK(apply_change("restore_in_place { version { name: 'b' point { sequence: 2 } } }"));
+  ASSERT_OK(write_blocks());
+  const auto client = cluster.connect_to_disk("b").value();  // Its owner keeps the disk.
+  cluster.run_for(30s);
+  ASSERT_EQ(count_readable_states(), 2);
+  ASSERT_OK(apply_change("confirm_recovery {}"));
+  cluster.run_for(30s);
+  ASSERT_OK(cluster.collect_garbage());
+  EXPECT_EQ(count_readable_states(), 0);
 }
 
 TEST(EtcdRecoveryTest, ClusterBecomesHealthyAfterAForcedRecoveryFromAStaleJournal) {

@@ -1,6 +1,8 @@
 #include "disk/catalog/retention_holds.h"
 
+#include "disk/catalog/snapshots.h"
 #include "disk/disk_cluster.h"
+#include "support/seed_range.h"
 
 namespace varve::disk {
 namespace {
@@ -72,6 +74,29 @@ TEST(RetentionHoldsTest, RepeatedChangesKeepEveryPromiseInABoundedRecordAndWindo
   EXPECT_TRUE(has_active_hold(record, {WallTime(5000h), 1000h}, ExpiryState::active));
   EXPECT_TRUE(has_active_hold(record, {WallTime(1000h), 5000h}, ExpiryState::active));
   EXPECT_FALSE(has_active_hold(record, {WallTime(1100h), 1100h}, ExpiryState::active));
+}
+
+TEST(RetentionHoldsTest, DeletedSnapshotEndsAfterTheLongestRetentionThatItHasHad) {
+  for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(200); ++seed) {
+    simulator::Random random(seed);
+    DiskRecord record;
+    Duration longest_retention = random.draw_duration({1h, 100h});
+    record.mutable_settings()->set_retention_ns(longest_retention.count());
+    SnapshotRecord deleted;
+    deleted.set_is_deleted(true);
+    deleted.set_end_time_ns(longest_retention.count());
+    Duration time{};
+    for (int change_count = 0; change_count < 12; ++change_count) {
+      time += random.draw_duration({1s, 10h});
+      if (time >= longest_retention) break;
+      const Duration retention = random.draw_duration({1s, 100h});
+      change_retention(record, retention, WallTime(), {WallTime(time), time});
+      longest_retention = std::max(longest_retention, retention);
+      SnapshotRecord snapshot = deleted;
+      update_end_time(snapshot, record);
+      ASSERT_EQ(Duration(snapshot.end_time_ns()), longest_retention) << "seed=" << seed;
+    }
+  }
 }
 
 }  // namespace

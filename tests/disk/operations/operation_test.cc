@@ -4,6 +4,7 @@
 
 #include "disk/catalog/catalog_index.h"
 #include "disk/operations/operation_cluster.h"
+#include "meta/time/clock_errors.h"
 #include "runtime/combinators.h"
 
 namespace varve::disk {
@@ -331,25 +332,87 @@ TEST(OperationRuleTest, ListingShowsACommittedOperationThatNobodyHasFinished) {
 }
 
 // The clock of the owner of "b" is ahead of the executor's.
+WallTime read_last_timestamp(OperationCluster& cluster, const char* name) {
+  return cluster.run_admin(cluster.get_admin().describe_disk(name)).value().last_timestamp;
+}
+
 TEST(OperationRuleTest, NoTimeFallsBetweenTheRestoreEntries) {
   expect_rule_is_necessary("disk.restore_entries_share_timestamp", "timestamp", [] {
     OperationCluster cluster;
-    cluster.get_node(1).set_cluster_time_offset(1h);
+    cluster.get_node(1).set_cluster_time_offset(meta::max_clock_error);
     VARVE_RETURN_IF_ERROR(cluster.run(write_guest_text(cluster, 1)));
-    const auto read_last_timestamp = [&](const char* name) {
-      return cluster.run_admin(cluster.get_admin().describe_disk(name)).value().last_timestamp;
-    };
-    const WallTime write_timestamp = read_last_timestamp("b");
+    const WallTime write_timestamp = read_last_timestamp(cluster, "b");
     VARVE_RETURN_IF_ERROR(cluster.run_operation(OperationCluster::make_default_request()));
     for (const char* name : OperationCluster::disk_names) {
-      if (read_last_timestamp(name) != write_timestamp + 1ns)
+      if (read_last_timestamp(cluster, name) != write_timestamp + 1ns)
         return make_error(StatusCode::kInternal, "the restore of '{}' has another timestamp", name);
     }
-    // By the clocks the restore is over, but by its timestamp it is not.
-    const WallTime time = cluster.get_wall_time();
-    EXPECT_THAT(cluster.create_disk("clone", DiskVersion{"c", time}).ToString(),
-                HasSubstr("ambiguous"));
     return Status();
+  });
+}
+
+TEST(OperationRuleTest, WrongTimestampOfOneMemberMakesOnlyItsOwnTimesAmbiguous) {
+  expect_rule_is_necessary("disk.late_restore_entry_is_ambiguous", "omits the restore", [] {
+    OperationCluster cluster;
+    cluster.get_node(1).set_cluster_time_offset(1h);
+    VARVE_RETURN_IF_ERROR(cluster.run(write_guest_text(cluster, 1)));
+    cluster.get_node(1).set_cluster_time_offset(0s);
+    const WallTime write_timestamp = read_last_timestamp(cluster, "b");
+    VARVE_RETURN_IF_ERROR(cluster.run_operation(OperationCluster::make_default_request()));
+    const WallTime time = cluster.get_wall_time();
+    EXPECT_EQ(read_last_timestamp(cluster, "b"), write_timestamp + 1ns);
+    EXPECT_EQ(read_last_timestamp(cluster, "a"), read_last_timestamp(cluster, "c"));
+    EXPECT_LE(read_last_timestamp(cluster, "c"), time);
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("clone", DiskVersion{"c", time}));
+    EXPECT_OK(cluster.check_state("clone", OperationCluster::make_text("c", "first")));
+    // By the clocks the restore is over, but by its timestamp it is not.
+    const Status status = cluster.create_disk("wrong", DiskVersion{"b", time});
+    if (status.ok()) return absl::DataLossError("a later time omits the restore");
+    EXPECT_THAT(status.ToString(), HasSubstr("ambiguous"));
+    return Status();
+  });
+}
+
+// Each operation holds one disk before it finds the other's hold.
+TEST(OperationRuleTest, OneOfTwoCrossingOperationsCommits) {
+  expect_rule_is_necessary("disk.earlier_operation_waits", "is restoring", [] {
+    OperationCluster cluster;
+    const auto find_key = [&](const char* name) {
+      return get_disk_key(
+          DiskId{cluster.run_admin(find_live_disk(cluster.get_meta(), name))->value.id()});
+    };
+    VARVE_RETURN_IF_ERROR(cluster.create_disk("d"));
+    size_t hold_count = 0;
+    cluster.get_etcd().set_commit_hook([&](const simulator::Host&,
+                                           const meta::Transaction& transaction) {
+      const bool is_blocked = std::ranges::any_of(transaction.mutations, [&](const auto& mutation) {
+        return mutation.key.starts_with(operation_key_prefix) && mutation.value &&
+               parse_message<OperationRecord>(to_bytes(*mutation.value))->state() ==
+                   OperationRecord::HOLDING;
+      });
+      return is_blocked && ++hold_count <= 2 ? simulator::CommitFault::hold
+                                             : simulator::CommitFault::none;
+    });
+    const auto request = OperationCluster::make_request({make_member("c", 0), make_member("d", 0)});
+    BackgroundTask earlier(
+        cluster.get_node(3).call(cluster.get_admin(3).run_operation("earlier", request)));
+    cluster.run_until([&] { return hold_count == 1; });
+    BackgroundTask later(
+        cluster.get_node(4).call(cluster.get_admin(4).run_operation("later", request)));
+    cluster.run_until([&] { return cluster.get_etcd().get_held_commit_count() == 2; });
+    for (const auto& [name, hold] :
+         {std::pair("c", make_hold("earlier", 0)), std::pair("d", make_hold("later", 1))}) {
+      const std::string key = find_key(name);
+      DiskRecord record =
+          meta::parse_versioned<DiskRecord>(cluster.get_etcd().get_store().get(key))->value;
+      *record.mutable_hold() = hold;
+      cluster.get_etcd().put(key, record.SerializeAsString());
+    }
+    cluster.get_etcd().release_held_commits();
+    VARVE_RETURN_IF_ERROR(get_abort_status(earlier.wait_for_result(cluster).value()));
+    return get_abort_status(later.wait_for_result(cluster).value()).ok()
+               ? absl::InternalError("'earlier' is restoring, but 'later' has committed")
+               : Status();
   });
 }
 

@@ -116,6 +116,68 @@ TEST(SnapshotRuleTest, DeletedSnapshotStaysForTheRetentionEvenIfThatIsShortened)
   });
 }
 
+TEST(SnapshotRuleTest, DeletedSnapshotStaysForTheLongestRetentionSinceItsDeletion) {
+  expect_rule_is_necessary("disk.deleted_snapshot_follows_retention", "has no snapshot", [] {
+    SnapshotCluster cluster;
+    const std::string text = SnapshotCluster::make_text("b", "first");
+    VARVE_RETURN_IF_ERROR(cluster.create_snapshot("b", "old", SequenceNumber{1}));
+    VARVE_RETURN_IF_ERROR(cluster.expire_and_collect());
+    VARVE_RETURN_IF_ERROR(cluster.delete_snapshot("b", "old"));
+    for (const Duration next_retention : {10 * retention, retention}) {
+      VARVE_RETURN_IF_ERROR(cluster.run_admin(
+          cluster.get_admin().change_settings("b", {.retention = next_retention})));
+      VARVE_RETURN_IF_ERROR(cluster.expire_and_collect());
+      VARVE_RETURN_IF_ERROR(cluster.check_contents(2, "b@snapshot:old", text));
+    }
+    const DiskRecord disk = cluster.run_admin(find_live_disk(cluster.get_meta(), "b"))->value;
+    VARVE_ASSIGN_OR_RETURN(const SnapshotRecord snapshot,
+                           cluster.run_admin(find_snapshot(cluster.get_meta(), disk, "old")));
+    EXPECT_EQ(Duration(snapshot.end_time_ns() - snapshot.deleted_at_ns()), 10 * retention);
+    VARVE_RETURN_IF_ERROR(cluster.expire_and_collect());
+    EXPECT_TRUE(absl::IsNotFound(cluster.attach(2, "b@snapshot:old").status()));
+    return Status();
+  });
+}
+
+TEST(SnapshotRuleTest, DelayedExpiryFailsAfterTheRetentionIsRaised) {
+  expect_rule_is_necessary("disk.snapshot_expiry_compares_disk", "has no snapshot", [] {
+    SnapshotCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.create_snapshot("b", "old", SequenceNumber{1}));
+    VARVE_RETURN_IF_ERROR(cluster.delete_snapshot("b", "old"));
+    cluster.run_for(2 * retention);
+    const auto expire = [&]() -> Task<> {
+      EXPECT_OK(co_await cluster.get_admin(3).expire_history());
+    };
+    cluster.get_node(3).get_runtime().spawn(expire());
+    cluster.hold_commit([](const meta::Transaction& transaction) {
+      return !transaction.mutations.empty() &&
+             transaction.mutations.front().key.starts_with(snapshot_key_prefix);
+    });
+    VARVE_RETURN_IF_ERROR(
+        cluster.run_admin(cluster.get_admin().change_settings("b", {.retention = 1h})));
+    cluster.release_commits();
+    cluster.run_for(5s);
+    return cluster.check_contents(2, "b@snapshot:old", SnapshotCluster::make_text("b", "first"));
+  });
+}
+
+TEST_F(SnapshotTest, GroupSnapshotOfATimeWithUnorderedWritesSaysSoAtEachRestore) {
+  ASSERT_OK(create_group_of_all());
+  const WallTime time = get_wall_time();
+  run_for(10ms);
+  for (const bool has_time : {true, false}) {
+    const std::string name = has_time ? "past" : "current";
+    const auto snapshots = run_admin(
+        get_admin().snapshot_group("vm", name, {}, has_time ? std::optional(time) : std::nullopt));
+    ASSERT_OK(snapshots);
+    EXPECT_EQ(std::ranges::any_of(*snapshots, &SnapshotRecord::may_be_unordered), has_time);
+    ASSERT_OK(restore_group(make_snapshot_member("vm", name, name), name));
+    const OperationReport report = run_admin(read_operation_report(get_meta(), name)).value();
+    EXPECT_EQ(std::ranges::any_of(report.result().members(), &MemberResult::may_be_unordered),
+              has_time);
+  }
+}
+
 TEST_F(SnapshotTest, HasTheUnfoldedWritesAndTheirSequence) {
   EXPECT_EQ(create_snapshot("b", "now").value().sequence(), 2);
   ASSERT_OK(write_text(get_client(1), "newer"));
