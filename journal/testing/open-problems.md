@@ -34,7 +34,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 - A store that a compaction has left empty has no reserve file for a second after its next small put. If other files fill the device meanwhile, it [cannot compact](measurements/repeated-runs-and-changed-tests.md#changes-after-aad86081).
 - On a full cluster, a merge that exceeds 0.5% of the nodes still waits for other space.
-- A proxy's FIN or reset looks like its client's, and ends the need for `--force`. So can a send that fails for another reason than a timeout.
+- A proxy's FIN or reset looks like its client's, and ends the need for `--force`.
 - Any peer can keep reopening all 16,384 connection slots of an NBD or RPC port. Stalled trusted peers can hold an RPC listener's permits for 20 s per connection.
 - The health does not report a gateway's pauses.
 - The status does not name undecodable stripes.

@@ -12,9 +12,10 @@ namespace varve::gateway {
 namespace {
 
 // status has ended the client's session, and the client has not closed the connection.
-bool is_connection_lost(const ClientLink& link, const Status& status) {
+bool is_connection_lost(const ClientLink& link, const Status& status, const Status& send_status) {
   if (status.ok()) return false;
   const Socket& socket = link.get_socket();
+  if (nbd::is_local_send_failure(socket, send_status)) return true;
   return socket.get_peer_address().starts_with(unix_peer_prefix)
              ? link.is_client_end_open()
              : !nbd::is_closed_by_peer(socket, status);
@@ -163,8 +164,9 @@ Task<Status> Gateway::run_session(ClientLink& link, GatewayAttachment& attachmen
   const Status status = co_await front_end.run();
   const bool is_reconnecting = status.ok() && entry.is_reconnecting;
   // A writer that may return still makes a restore need --force.
-  attachment.set_suspended(is_writable && (is_reconnecting || front_end.was_evicted() ||
-                                           is_connection_lost(link, status)));
+  attachment.set_suspended(is_writable &&
+                           (is_reconnecting || front_end.was_evicted() ||
+                            is_connection_lost(link, status, front_end.get_send_status())));
   co_return status;
 }
 

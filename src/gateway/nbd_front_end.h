@@ -29,6 +29,8 @@ class NbdFrontEnd final : private FrontEnd,
   void close_when_idle();
   // The buffer pool has closed the connection, which then reads as if the client had.
   bool was_evicted() const { return eviction_.has_occurred; }
+  // After an error the connection is shut down, with the same effect.
+  const Status& get_send_status() const { return output_status_; }
 
  private:
   // Why no further request can start.

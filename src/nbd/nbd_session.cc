@@ -4,6 +4,7 @@
 #include <limits>
 
 #include "base/safety_rule.h"
+#include "nbd/peer_close.h"
 #include "nbd/request_validation.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
@@ -99,7 +100,11 @@ Task<Status> NbdSession::run() {
   close_reason_.spawn(acknowledge_writes());
   close_reason_.spawn(submit_queued_writes());
   close_reason_.spawn(receive_requests());
-  co_return co_await close_reason_.wait_for_status();
+  const Status status = co_await close_reason_.wait_for_status();
+  const Status send_status = co_await replies_.check_output();
+  co_return !status.ok() && is_local_send_failure(connection_.get_socket(), send_status)
+      ? send_status
+      : status;
 }
 
 // Each co_await below is behind a test, so that a buffered write runs without a coroutine call.

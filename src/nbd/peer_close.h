@@ -11,5 +11,8 @@ bool is_end_of_stream(const Status& status);
 // its socket. False after a timeout, and for a channel that ended without an end_of_output frame:
 // the client may then still be running, and reconnect.
 bool is_closed_by_peer(const Socket& socket, const Status& status);
+// True if a send on socket has failed for a cause other than the peer's close. The sender then
+// shuts the socket down, so the end of its input proves no close either.
+bool is_local_send_failure(const Socket& socket, const Status& send_status);
 
 }  // namespace varve::nbd

@@ -36,6 +36,8 @@ class ReplyWriter final : public ReplyStream {
   size_t get_sent_ahead_size() const override { return sent_ahead_size_; }
   Task<Status> wait_for_earlier_output() override { return output_.wait_for_earlier_output(); }
   Task<Status> flush() { return output_.flush(); }
+  // Returns the error of a failed send, without waiting.
+  Task<Status> check_output() { return output_.wait_for_queued_size(SIZE_MAX); }
   size_t get_queued_size() const { return output_.get_queued_size(); }
 
  private:

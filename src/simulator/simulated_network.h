@@ -24,6 +24,8 @@ struct SimulatedNetworkOptions {
   bool has_retransmission_backoff = false;
   double short_read_probability = 0.05;
   double reset_probability = 0;  // Per send to another host.
+  // Sends to this host fail, as when the sender lacks memory. Their connections stay open.
+  const Host* failing_send_destination = nullptr;
   // The bytes that one direction of a connection holds before the sender waits.
   size_t buffer_size = 1 * mebibyte;
   Duration connect_timeout = 3s;

@@ -133,6 +133,8 @@ Task<Status> TcpEndpoint::send(std::shared_ptr<TcpEndpoint> self, BufferChain ch
   if (!is_loopback && simulator.get_random().draw_bool(options.reset_probability)) {
     self->reset_connection();
   }
+  if (options.failing_send_destination == &self->peer_host_)
+    co_return absl::UnavailableError("no buffer space available");
   Buffer bytes = chain.size() == 1 ? Buffer::copy_from(chain[0]) : concatenate_buffers(chain);
   if (!bytes.empty()) simulator.add_to_trace(compute_crc32c(bytes));
   while (!bytes.empty()) {

@@ -131,6 +131,27 @@ TEST(LostWriterTest, ItsDetachmentNeedsForceAndEndsIt) {
   });
 }
 
+TEST(LostWriterTest, FailedSendIsNoClose) {
+  expect_rule_is_necessary("nbd.failed_send_is_no_close", "without force", [] {
+    for (const char* address : {NbdDiskCluster::owner_address, NbdDiskCluster::relay_address,
+                                NbdDiskCluster::gateway_address}) {
+      NbdDiskCluster cluster(false);
+      VARVE_ASSIGN_OR_RETURN(const Client client, cluster.connect_stock(address));
+      VARVE_RETURN_IF_ERROR(cluster.write(*client, "old"));
+      cluster.get_network().get_options().failing_send_destination =
+          &cluster.get_driver().get_host();
+      EXPECT_FALSE(cluster.read(*client, 3).ok());
+      cluster.run_for(1s);
+      const auto restore =
+          cluster.run_admin(cluster.get_admin().restore_in_place({"a", SequenceNumber{0}}, false));
+      if (!absl::IsFailedPrecondition(restore.status()))
+        return make_error(StatusCode::kInternal,
+                          "the writer of address={} was fenced without force", address);
+    }
+    return Status();
+  });
+}
+
 TEST(LostWriterTest, HeadOfVersion3NamesNoAttachment) {
   NbdDiskCluster cluster(true, meta::ClusterVersion::v3);
   const Client client =
