@@ -22,10 +22,24 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A hold is repeated at the next owner of its disk. | `disk.hold_is_repeated_at_next_owner` | `disk`: `HoldIsRepeatedAtTheNextOwner` | [atomic-operations](decisions/atomic-operations.md) |
 | A commit fences the clients of its disks. | `disk.intent_revokes_attachments` | `disk`: `CommitFencesTheClientsOfItsDisks` | [atomic-operations](decisions/atomic-operations.md) |
 | No fold changes the head of a held disk. | `disk.fold_skips_held_disk` | `disk`: `FoldDoesNotReplaceTheRestoredHead` | [atomic-operations](decisions/atomic-operations.md) |
-| The restore entries of an operation share a timestamp above every member's last. | `disk.restore_entries_share_timestamp` | `disk`: `NoTimeFallsBetweenTheRestoreEntries` | [atomic-operations](decisions/atomic-operations.md) |
+| The restore entries of an operation share a timestamp above the last of every member within the clock error. | `disk.restore_entries_share_timestamp` | `disk`: `NoTimeFallsBetweenTheRestoreEntries` | [atomic-operations](decisions/atomic-operations.md) |
 | A listing shows all members of a committed operation. | `disk.listing_includes_intents` | `disk`: `ListingShowsACommittedOperationThatNobodyHasFinished` | [atomic-operations](decisions/atomic-operations.md) |
 | Intents are roots. | `disk.intents_are_roots` | `disk`: `IntentsAreRoots` | [atomic-operations](decisions/atomic-operations.md) |
 | An intent is published under the epoch in which its head was built. | `disk.intent_requires_gc_epoch` | `disk`: `IntentsAreBuiltAgainAfterACycle` | [atomic-operations](decisions/atomic-operations.md) |
+| A restore of any kind keeps a fence of cluster version 2. | `disk.restore_keeps_direct_client_fence` | `disk`: `FenceOfVersion2OutlastsEveryKindOfRestore` | [atomic-restore-lifts-version-2-fence](bugs/atomic-restore-lifts-version-2-fence.md) |
+| A deleted snapshot follows a raised retention. | `disk.deleted_snapshot_follows_retention` | `disk`: `DeletedSnapshotStaysForTheLongestRetentionSinceItsDeletion` | [deleted-snapshot-ignores-raised-retention](bugs/deleted-snapshot-ignores-raised-retention.md) |
+| | `disk.snapshot_expiry_compares_disk` | `disk`: `DelayedExpiryFailsAfterTheRetentionIsRaised` | [deleted-snapshot-ignores-raised-retention](bugs/deleted-snapshot-ignores-raised-retention.md) |
+| A revoked attachment reads nothing. | `disk.revoked_attachment_reads_nothing` | `disk`: `ReadsNothingMoreByAnyRoute` | [revoked-attachment-keeps-reading](bugs/revoked-attachment-keeps-reading.md) |
+| A shared disk records each writer's attachment. | `disk.shared_writer_records_attachment` | `disk`: `ItsDetachmentNeedsForceAndEndsIt` | [detach-of-shared-disk-ignores-writer](bugs/detach-of-shared-disk-ignores-writer.md) |
+| A failed send detaches no writer. | `nbd.failed_send_is_no_close` | `disk`: `FailedSendIsNoClose` | [failed-send-counts-as-close](bugs/failed-send-counts-as-close.md) |
+| A time before a member's later restore entry is ambiguous. | `disk.late_restore_entry_is_ambiguous` | `disk`: `WrongTimestampOfOneMemberMakesOnlyItsOwnTimesAmbiguous` | [operation-spreads-wrong-timestamp](bugs/operation-spreads-wrong-timestamp.md) |
+| Of two operations on one disk, the earlier waits. | `disk.earlier_operation_waits` | `disk`: `OneOfTwoCrossingOperationsCommits` | [crossing-operations-both-fail](bugs/crossing-operations-both-fail.md) |
+| The history quota counts restored states. | `disk.quota_counts_restored_states` | `api`: `StatesThatOnlyRestoresRetainCount` | [history-quota-ignores-restores](bugs/history-quota-ignores-restores.md) |
+| | `disk.retained_states_end_allowances` | `api`: `RetainedStatesBeyondTheQuotaEndTheAllowances` | [history-quota-ignores-restores](bugs/history-quota-ignores-restores.md) |
+| A listing has the records of one revision. | `disk.listing_has_one_revision` | `disk`: `ListingHasTheRecordsOfItsRevision` | [quota-exceeded-beside-upload](../control/bugs/quota-exceeded-beside-upload.md) |
+| Whatever sets rate limits compares the project. | `disk.rate_limits_compare_project` | `api`: `NoRateLimitPassesAConcurrentlyLoweredQuota` | [rate-limit-above-lowered-quota](../control/bugs/rate-limit-above-lowered-quota.md) |
+| A token is valid only while its project exists. | `disk.token_needs_its_project` | `api`: `InterruptedDeletionOfAProjectLeavesNoValidToken` | [refused-project-deletion-revokes-tokens](../control/bugs/refused-project-deletion-revokes-tokens.md) |
+| A disk's removal keeps its final counters. | `disk.removal_keeps_usage` | `api`: `RequestsAfterTheLastSampleOfARemovedDiskAreCountedOnce` | [usage-loses-requests-of-removed-disk](../control/bugs/usage-loses-requests-of-removed-disk.md) |
 | Snapshots are roots. | `disk.snapshots_are_roots` | `disk`: `SnapshotOutlivesTheRetention` | [snapshots](decisions/snapshots.md) |
 | A snapshot is published under the epoch in which its head was built. | `disk.snapshot_requires_gc_epoch` | `disk`: `SnapshotIsBuiltAgainAfterACycle` | [snapshots](decisions/snapshots.md) |
 | A deleted snapshot stays for its disk's retention. | `disk.deleted_snapshot_is_retained` | `disk`: `DeletedSnapshotStaysForTheRetentionEvenIfThatIsShortened` | [snapshots](decisions/snapshots.md) |
