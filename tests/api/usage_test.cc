@@ -109,11 +109,12 @@ TEST(UsageRuleTest, RequestsAfterTheLastSampleOfARemovedDiskAreCountedOnce) {
       if (name != "unsampled") cluster.get_usage();
       EXPECT_OK(cluster.write_bytes("acme/" + name, 8192));
       EXPECT_OK(cluster.read_text("acme/" + name, 100));
-      cluster.expect_success({"DELETE", acme + "/disks/" + name});
+      const std::string path = fmt::format("{}/disks/{}", acme, name);
+      cluster.expect_success({"DELETE", path});
       if (name == "expired") {
         EXPECT_TRUE(cluster.run_until([&] { return cluster.count_keys("disks/") == 0; }, 4min));
       } else {
-        cluster.expect_success({"POST", acme + "/disks/" + name + ":purge"});
+        cluster.expect_success({"POST", path + ":purge"});
       }
     }
     // The node that counts the last disk fails before it removes that disk's key.
