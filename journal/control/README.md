@@ -27,6 +27,7 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [An evacuated guest kept writing to a multiattach volume](bugs/cinder-evacuation-leaves-a-shared-writer.md) | 2027-01-10 | open |
 | [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
+| [An attachment and its grant diverged](bugs/attachment-and-grant-diverge.md) | 2027-01-10 | fixed |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
 | [Cinder's cleanup of a failed creation deleted the volume that it had since created](bugs/cinder-cleanup-deletes-the-next-attempt.md) | 2027-01-10 | fixed |
 | [A copying retype dropped the data beyond Cinder's size](bugs/cinder-copy-truncates-a-grown-disk.md) | 2027-01-10 | fixed |
@@ -48,6 +49,9 @@ Generated by `scripts/index-journal`.
 | [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | fixed |
 | [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
 | [The Python client raised a final error for a restore that it had applied](bugs/python-client-hides-an-applied-change.md) | 2027-01-10 | fixed |
+| [A creation beside the end of an upload exceeded the quota](bugs/quota-exceeded-beside-upload.md) | 2027-01-10 | fixed |
+| [A disk kept a rate limit above the lowered quota](bugs/rate-limit-above-lowered-quota.md) | 2027-01-10 | fixed |
+| [A refused deletion of a project had revoked its tokens](bugs/refused-project-deletion-revokes-tokens.md) | 2027-01-10 | fixed |
 | [The Python client's retries moved a relative time forward](bugs/relative-time-moves-with-retries.md) | 2027-01-10 | fixed |
 | [`node remove` accepted a node seconds after its left-out device had returned](bugs/removal-after-device-returns.md) | 2027-01-09 | fixed |
 | [`node remove` accepted a node whose device had just been listed again](bugs/removal-after-relisted-device.md) | 2027-01-10 | fixed |
@@ -78,3 +82,4 @@ Generated by `scripts/index-journal`.
 | [A node dropped the role `store` while it held fragments](bugs/store-role-dropped-with-fragments.md) | 2027-01-09 | fixed |
 | [Failed folds and restored copies in clusters with older nodes (no loss)](bugs/unexplained-errors-in-mixed-clusters.md) | 2027-01-09 | fixed |
 | [A rolling upgrade waited for a check that needs the upgrade](bugs/upgrade-waits-for-reference-check.md) | 2027-01-10 | fixed |
+| [The usage lost the requests between a disk's last sample and its removal](bugs/usage-loses-requests-of-removed-disk.md) | 2027-01-10 | fixed |

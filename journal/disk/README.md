@@ -46,35 +46,47 @@ Generated by `scripts/index-journal`.
 | [An abandoned write replaced an acknowledged one on a shared disk](bugs/abandoned-write-on-shared-disk.md) | 2027-01-09 | fixed |
 | [A killed VM's write surfaced between two reads of its successor](bugs/abandoned-write-surfaces-between-reads.md) | 2027-01-09 | fixed |
 | [`accept-loss` omits the streams that nobody has fenced](bugs/accept-loss-omits-unfenced-streams.md) | 2027-01-10 | fixed |
+| [A disk that an operation had created forgot its image](bugs/atomic-clone-forgets-its-image.md) | 2027-01-10 | fixed |
+| [An atomic restore admitted a client that cluster version 2 had fenced](bugs/atomic-restore-lifts-version-2-fence.md) | 2027-01-10 | fixed |
 | [Attached disks waited for etcd on three paths](bugs/attached-disks-wait-for-etcd.md) | 2027-01-09 | fixed |
 | [A backup stalled the running VM of a rate-limited disk](bugs/backup-stalls-live-disk.md) | 2027-01-09 | fixed |
 | [Block status was unaligned, and slow for one extent](bugs/block-status-unaligned-and-slow.md) | 2027-01-10 | fixed |
 | [The canonical name of a past state denoted another disk](bugs/canonical-name-of-past-state.md) | 2027-01-09 | fixed |
 | [A client's close was recognized by an error's message](bugs/close-recognized-by-message.md) | 2027-01-09 | fixed |
 | [A closed past state kept its disk's history from collection](bugs/closed-past-state-stays-pinned.md) | 2027-01-09 | fixed |
+| [A dirty bitmap failed after a gateway restart if its base image was deleted](bugs/comparison-fails-after-image-deletion.md) | 2027-01-10 | fixed |
 | [Connecting over one cut link fenced a healthy owner](bugs/connecting-fences-live-owner.md) | 2027-01-09 | fixed |
 | [The copy of a skipped disk's entries was never repaired](bugs/copy-of-skipped-disk-is-not-repaired.md) | 2027-01-09 | fixed |
+| [Two operations on the same disks aborted each other](bugs/crossing-operations-both-fail.md) | 2027-01-10 | fixed |
+| [A deleted snapshot expired by the former retention after that was raised](bugs/deleted-snapshot-ignores-raised-retention.md) | 2027-01-10 | fixed |
 | [A forced deletion did not fence](bugs/deletion-does-not-fence.md) | 2027-01-09 | fixed |
 | [Deleting a disk failed while the store became full](bugs/deletion-fails-as-store-fills.md) | 2027-01-09 | fixed |
+| [On a shared disk, a detachment overlooked a writer without a connection](bugs/detach-of-shared-disk-ignores-writer.md) | 2027-01-10 | fixed |
 | [`disk info` reported `not_found` for an intact disk](bugs/disk-info-reports-not-found.md) | 2027-01-09 | fixed |
 | [Emptied stripe groups made the loss of one rack unavailable](bugs/emptied-group-counts-as-unreadable.md) | 2027-01-09 | fixed |
+| [A failed send counted as the client's close](bugs/failed-send-counts-as-close.md) | 2027-01-10 | fixed |
 | [The health was `degraded` while a disk could not be folded](bugs/failing-fold-only-degraded.md) | 2027-01-09 | fixed |
 | [A gateway asked only its first successor](bugs/first-successor.md) | 2027-01-09 | fixed |
 | [A fold over a very slow link never completed](bugs/fold-fails-on-slow-link.md) | 2027-01-09 | fixed |
 | [A client of a rate-limited disk forced folds without limit](bugs/forced-folds-outside-limits.md) | 2027-01-09 | fixed |
+| [A group snapshot of a past time dropped the warning of unordered writes](bugs/group-snapshot-omits-order-warning.md) | 2027-01-10 | fixed |
 | [A held disk serves its former state after the restore has committed](bugs/held-disk-serves-former-state.md) | 2027-01-10 | fixed |
+| [History expired before a forced recovery of etcd was confirmed](bugs/history-expires-before-confirmation.md) | 2027-01-10 | fixed |
+| [Restores in place retained any amount of data, which no quota counted](bugs/history-quota-ignores-restores.md) | 2027-01-10 | fixed |
 | [A long log or export failed after a collection or a crash](bugs/history-read-loses-its-state.md) | 2027-01-09 | fixed |
 | [The health was `ok` after a check of three losses that a stopped node had made inconclusive](bugs/inconclusive-check-is-forgotten.md) | 2027-01-09 | fixed |
 | [A large unaligned write delays the other disks of its stream](bugs/large-unaligned-write-delays-stream.md) | 2027-01-10 | fixed |
 | [A gateway restarted the reads of a rate-limited past state](bugs/limited-past-state-restarts.md) | 2027-01-09 | fixed |
 | [A lost block of an unfolded write blocked folds and collection](bugs/lost-reference-blocks-folds.md) | 2027-01-09 | fixed |
 | [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | fixed |
+| [An operation spread one disk's wrong timestamp to all of its disks](bugs/operation-spreads-wrong-timestamp.md) | 2027-01-10 | fixed |
 | [History could not expire once other files had taken the reserves](bugs/other-files-block-expiry.md) | 2027-01-09 | fixed |
 | [A node that was cut off aborted while it checked an owner](bugs/owner-check-reads-failed-probe.md) | 2027-01-09 | fixed |
 | [A node that alone lacked etcd kept its disks](bugs/owner-without-etcd-keeps-disks.md) | 2027-01-09 | fixed |
 | [Unaligned trims stopped folds and expiry on a full cluster](bugs/partial-trims-block-folds.md) | 2027-01-09 | fixed |
 | [Progress reports hid a server whose reads hung](bugs/progress-reports-hide-hung-reads.md) | 2027-01-09 | fixed |
 | [`purge --damaged` destroyed an intact disk that reused a name](bugs/purge-damaged-reused-name.md) | 2027-01-09 | fixed |
+| [`replay --from-time` accepted a time within the lead of a floor](bugs/range-start-ignores-floor-leads.md) | 2027-01-10 | fixed |
 | [Three ways around a disk's rate limits](bugs/rate-limits-bypassed.md) | 2027-01-09 | fixed |
 | [Small reads after a change of owner took gigabytes](bugs/reads-after-move-exhaust-memory.md) | 2027-01-09 | fixed |
 | [Refused writes starved reads through a gateway](bugs/reads-behind-refused-writes.md) | 2027-01-09 | fixed |
@@ -85,6 +97,7 @@ Generated by `scripts/index-journal`.
 | [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |
 | [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | fixed |
 | [A node that returned from a partition fenced healthy owners](bugs/returning-node-fences-owners.md) | 2027-01-09 | fixed |
+| [A revoked attachment kept reading](bugs/revoked-attachment-keeps-reading.md) | 2027-01-10 | fixed |
 | [Large transfers on a slow link were evicted for ever](bugs/slow-link-eviction.md) | 2027-01-09 | fixed |
 | [A stale request to a disk's owner was applied later](bugs/stale-owner-request.md) | 2027-01-09 | fixed |
 | [Readers of past states on several servers exceeded their common limit](bugs/stale-rate-limit-share.md) | 2027-01-09 | fixed |

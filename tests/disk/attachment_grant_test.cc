@@ -37,13 +37,16 @@ class GrantCluster : public DiskCluster {
     return get_etcd().get_store().list(revocation_key_prefix).entries.size();
   }
 
+  // It ends once host is detached.
   Task<> change_attachments(std::string host) {
-    for (int step = 0; step < 8; ++step) {
+    for (int step = 0;; ++step) {
       co_await sleep_for(get_random().draw_duration({0s, 20ms}));
       const DiskRecord record = get_record();
       const auto named =
           std::ranges::find(record.named_attachments(), host, &NamedAttachment::host);
-      if (named == record.named_attachments().end() || get_driver().get_random() % 3 == 0) {
+      const bool is_attached = named != record.named_attachments().end();
+      if (step >= 8 && !is_attached) co_return;
+      if (!is_attached || (step < 8 && get_driver().get_random() % 3 == 0)) {
         (co_await attach_host(host)).IgnoreError();
       } else {
         const AttachmentName name{"a", disk_id_, AttachmentId{named->id()}};

@@ -62,10 +62,11 @@ TEST_F(OperationTest, RestoresEveryMemberAndReportsItsSequence) {
   EXPECT_OK(check_contents(2, "b@2", make_text("b", "later")));
 }
 
-TEST_F(OperationTest, OwnerServesTheRestoredDiskToOldReadersAndNewWriters) {
+TEST_F(OperationTest, OwnerServesTheRestoredDiskOnlyToNewClients) {
   ASSERT_OK(run_operation(make_default_request()));
-  EXPECT_EQ(read_text(get_client(1), 0, block_size).value(), make_text("b", "first"));
+  EXPECT_TRUE(absl::IsPermissionDenied(read_text(get_client(1), 0, block_size).status()));
   const TestClient client = attach(1, "b").value();
+  EXPECT_EQ(read_text(client, 0, block_size).value(), make_text("b", "first"));
   ASSERT_OK(write_text(client, "unfolded"));
   get_host(1).kill();
   EXPECT_OK(check_contents(2, "b", "unfolded"));
@@ -273,11 +274,9 @@ TEST(OperationRuleTest, OwnerThatHasMissedTheCommitServesNoFormerState) {
     cluster.run_for(1s);
     EXPECT_EQ(cluster.get_operation().state(), OperationRecord::COMMITTED);
     const auto read_disk = [&]() -> Task<Status> {
-      VARVE_CO_ASSIGN_OR_RETURN(const BufferChain bytes,
-                                co_await client.get_attachment().read(0, block_size));
-      const bool is_restored =
-          to_string_view(concatenate_buffers(bytes)) == OperationCluster::make_text("a", "first");
-      co_return is_restored ? Status() : absl::DataLossError("a read returned the former state");
+      const Status status = (co_await client.get_attachment().read(0, block_size)).status();
+      if (status.ok()) co_return absl::DataLossError("a read returned the former state");
+      co_return absl::IsPermissionDenied(status) ? Status() : status;
     };
     BackgroundTask read(cluster.get_node(client.node_index).call(read_disk()));
     cluster.run_for(1s);
