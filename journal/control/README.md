@@ -36,6 +36,7 @@ Generated by `scripts/index-journal`.
 | [Concurrent multiattach operations left a host unfenced, or revoked a used export](bugs/cinder-multiattach-race.md) | 2027-01-10 | fixed |
 | [After a Cinder retype, `varve:time` gave a partial copy](bugs/cinder-retype-hides-history.md) | 2027-01-10 | fixed |
 | [A Cinder snapshot whose creation was interrupted gave the volume's present state](bugs/cinder-snapshot-without-location.md) | 2027-01-10 | fixed |
+| [Deleting a stale Cinder volume deleted another volume's disk of the same name](bugs/cinder-stale-volume-deletes-a-reused-name.md) | 2027-01-10 | fixed |
 | [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | fixed |
 | [A command failed if its fold took over 30 s](bugs/command-fails-on-slow-fold.md) | 2027-01-09 | fixed |
 | [A command waited for ever on a node that had lost etcd](bugs/command-waits-on-node-without-etcd.md) | 2027-01-09 | fixed |
