@@ -17,34 +17,31 @@ bool compares_key(const Transaction& transaction, const std::string& key) {
 }
 
 // Returns false, and leaves merged unchanged, if addition conflicts with it or does not fit.
-bool try_merge(Transaction& merged, const Transaction& addition) {
-  std::vector<Transaction::Mutation> new_mutations;
+bool try_merge(Transaction& merged, TransactionBudget& budget, const Transaction& addition) {
+  Transaction new_operations;
   for (const Transaction::Mutation& mutation : addition.mutations) {
     const auto existing =
         std::ranges::find(merged.mutations, mutation.key, &Transaction::Mutation::key);
     if (existing == merged.mutations.end()) {
-      new_mutations.push_back(mutation);
+      new_operations.mutations.push_back(mutation);
     } else if (existing->value != mutation.value || compares_key(merged, mutation.key) ||
                compares_key(addition, mutation.key)) {
       return false;
     }
   }
-  std::vector<Transaction::Comparison> new_comparisons;
   for (const Transaction::Comparison& comparison : addition.comparisons) {
     const auto existing =
         std::ranges::find(merged.comparisons, comparison.key, &Transaction::Comparison::key);
     if (existing == merged.comparisons.end()) {
-      new_comparisons.push_back(comparison);
+      new_operations.comparisons.push_back(comparison);
     } else if (existing->expected_revision != comparison.expected_revision ||
                mutates_key(merged, comparison.key) || mutates_key(addition, comparison.key)) {
       return false;
     }
   }
-  const size_t operation_count = std::max(merged.comparisons.size() + new_comparisons.size(),
-                                          merged.mutations.size() + new_mutations.size());
-  if (!merged.comparisons.empty() && operation_count >= max_guarded_operation_count) return false;
-  std::ranges::move(new_comparisons, std::back_inserter(merged.comparisons));
-  std::ranges::move(new_mutations, std::back_inserter(merged.mutations));
+  if (!budget.try_add(new_operations)) return false;
+  std::ranges::move(new_operations.comparisons, std::back_inserter(merged.comparisons));
+  std::ranges::move(new_operations.mutations, std::back_inserter(merged.mutations));
   return true;
 }
 
@@ -81,16 +78,28 @@ Task<> CommitBatcher::commit_queued_requests() {
     co_await Scheduler::get_current().wait_for_end_of_iteration();
     Transaction merged;
     const Requests batch = take_batch(merged);
-    if (!batch.empty()) finish_batch(batch, co_await commit_merged_(std::move(merged)));
+    if (batch.empty()) continue;
+    const Result<CommitResult> result = co_await commit_merged_(std::move(merged));
+    if (batch.size() == 1 || !absl::IsInvalidArgument(result.status())) {
+      finish_batch(batch, result);
+      continue;
+    }
+    // etcd has refused the batch for one member, or has a lower limit than its default.
+    for (const std::shared_ptr<Request>& request : batch) {
+      if (request.use_count() == 1) continue;  // Its caller has been cancelled.
+      const Result<CommitResult> single_result = co_await commit_merged_(request->transaction);
+      finish_batch({request}, single_result);
+    }
   }
 }
 
 CommitBatcher::Requests CommitBatcher::take_batch(Transaction& merged) {
   Requests batch;
+  TransactionBudget budget;
   for (; !queue_.empty(); queue_.pop_front()) {
     std::shared_ptr<Request> request = queue_.front().lock();
     if (request == nullptr) continue;
-    if (!try_merge(merged, request->transaction)) break;
+    if (!try_merge(merged, budget, request->transaction)) break;
     batch.push_back(std::move(request));
   }
   return batch;

@@ -5,6 +5,7 @@
 #include "base/safety_rule.h"
 #include "disk/catalog/retry.h"
 #include "meta/gc_epoch.h"
+#include "meta/transaction_limits.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
@@ -84,16 +85,22 @@ Task<Status> OperationExecution::try_publish_batch(std::span<Intent> batch, size
   VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
 
   // The scope suffices: a delayed copy either writes the same values again, or lacks the epoch.
-  meta::Transaction transaction;
+  std::vector<meta::Transaction> transactions(1);
+  meta::TransactionBudget budget;
   for (size_t index = 0; index < batch.size(); ++index) {
-    transaction.mutations.push_back(
-        {get_intent_key(make_hold(id_, first_index + index)), batch[index].SerializeAsString()});
+    std::string key = get_intent_key(make_hold(id_, first_index + index));
+    std::string value = batch[index].SerializeAsString();
+    for (; !budget.try_add_mutation(key, value.size()); budget = {}) transactions.emplace_back();
+    transactions.back().mutations.push_back({std::move(key), std::move(value)});
   }
   meta::TransactionScope scope{.guard = get_guard()};
   // A cycle that began after the puts has not marked their objects, and its roots lack them.
   if (is_rule_enforced("disk.intent_requires_gc_epoch")) scope.gc_epoch = gc_epoch;
-  co_return get_status(
-      co_await meta::commit_transaction(context.meta, std::move(scope), std::move(transaction)));
+  for (meta::Transaction& transaction : transactions) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await meta::commit_transaction(context.meta, scope, std::move(transaction)));
+  }
+  co_return Status();
 }
 
 Task<Semaphore::Permit> OperationExecution::acquire_map_slot() {

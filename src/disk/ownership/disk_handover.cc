@@ -5,13 +5,14 @@
 #include "disk/compat/recorded_detachments.h"
 #include "disk/protocol/owner_protocol.h"
 #include "disk/state/detachment_log.h"
+#include "meta/etcd_retry.h"
 #include "meta/transaction_limits.h"
 
 namespace varve::disk {
 namespace {
 
-// The stream's record takes one operation.
-constexpr size_t max_group_size = meta::max_guarded_operation_count - 1;
+// Exceeds what make_handover_record adds to a record.
+constexpr size_t record_growth_size = 2 * kibibyte;
 constexpr Duration record_poll_interval = 1s;
 
 // The new epoch voids every head of the disk that the stream's running fold may still publish.
@@ -67,16 +68,28 @@ Task<Status> DiskHandover::hand_over_disk(OwnedDisk& disk, NodeId next_node_id) 
 
 Task<> DiskHandover::commit_queued_requests() {
   log::StreamWriter& writer = *stream_.writer;
-  while (!queue_.empty()) {
+  // After etcd has refused a group, each disk has a transaction of its own.
+  for (uint64_t refusal_count = 0; !queue_.empty();) {
     co_await stream_.context.runtime.wait_for_end_of_iteration();
     Group group;
-    for (; !queue_.empty() && group.size() < max_group_size; queue_.pop_front()) {
+    meta::TransactionBudget budget;
+    for (; !queue_.empty() && (group.empty() || refusal_count == 0); queue_.pop_front()) {
+      const OwnedDisk& disk = *queue_.front().disk;
+      const size_t record_size = disk.record.value.ByteSizeLong() + record_growth_size;
+      if (!budget.try_add_mutation(get_disk_key(disk.get_id()), record_size)) break;
       group.push_back(std::move(queue_.front()));
     }
     while (!writer.is_fenced() && writer.get_durable_batch_number() < group.back().last_batch) {
       co_await writer.wait_for_progress();
     }
-    const bool is_committed = !writer.is_fenced() && (co_await commit_group(group)).ok();
+    Status status = absl::AbortedError("the owner has been fenced");
+    if (!writer.is_fenced()) status = co_await commit_group(group);
+    if (absl::IsInvalidArgument(status)) {
+      queue_.insert(group.size() == 1 ? queue_.end() : queue_.begin(), group.begin(), group.end());
+      co_await meta::wait_after_failure(status, refusal_count++);
+      continue;
+    }
+    const bool is_committed = status.ok();
     VARVE_CHECK(is_committed || writer.is_fenced(), "a record changed under its owner stream_id={}",
                 writer.get_id());
     for (const Request& request : group) {

@@ -8,6 +8,7 @@
 #include "disk/fold/block_encoder.h"
 #include "disk/fold/stored_entries.h"
 #include "disk/state/detachment_log.h"
+#include "meta/etcd_retry.h"
 #include "meta/forced_recovery.h"
 #include "meta/gc_epoch.h"
 
@@ -184,8 +185,13 @@ Task<Status> OwnedStream::release_disk(OwnedDisk& disk, DiskRecord record,
                                                std::move(transaction));
   if (!status.ok() && !is_fenced()) {
     // A comparison of transaction failed. The disk is closed, so it is released without the change.
-    const Status release_status =
-        co_await update_record(disk, make_unowned_record(disk, disk.record.value));
+    Status release_status;
+    for (uint64_t refusal_count = 0;; ++refusal_count) {
+      release_status = co_await update_record(disk, make_unowned_record(disk, disk.record.value));
+      if (!absl::IsInvalidArgument(release_status) || is_fenced()) break;
+      // The limit of etcd is below the size of one record. Only this disk waits for a higher one.
+      co_await meta::wait_after_failure(release_status, refusal_count);
+    }
     VARVE_CHECK(release_status.ok() || is_fenced(),
                 "the record of disk_id={} changed under its owner: {}", disk.get_id(),
                 release_status);

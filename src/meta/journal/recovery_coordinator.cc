@@ -7,6 +7,7 @@
 #include "meta/forced_recovery.h"
 #include "meta/journal/recovery_plan.h"
 #include "meta/journal/recovery_record.h"
+#include "meta/transaction_limits.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
@@ -17,7 +18,6 @@ constexpr Duration node_timeout = 10s;
 constexpr Duration etcd_timeout = 20s;
 // The missing nodes of a forced recovery may have used counts of which no other node knows.
 constexpr uint32_t forced_count_margin = 16;
-constexpr size_t max_keys_per_transaction = 100;
 // Each transaction of an import compares and replaces this key. So all are applied in one etcd, and
 // no delayed copy of one can replace a later value.
 constexpr const char* import_progress_key = "imported_key_count";
@@ -118,20 +118,17 @@ class RecoveryCoordinator {
                                     journal_addresses_[NodeId{source.node_id()}],
                                     read_journal_method, request, node_timeout));
       Transaction transaction;
-      size_t size = 0;
+      TransactionBudget budget;
       for (const JournalEntry& entry : page.entries()) {
-        const size_t entry_size = entry.key().size() + entry.value().size();
-        if (transaction.mutations.size() == max_keys_per_transaction ||
-            size + entry_size > max_transaction_size / 2) {
-          VARVE_CO_RETURN_IF_ERROR(co_await commit_keys(*store, std::exchange(transaction, {})));
-          size = 0;
-        }
-        size += entry_size;
         if (entry.key() == import_progress_key) continue;
         VARVE_CO_ASSIGN_OR_RETURN(std::string value,
                                   is_forced && services_.revoke_attachments
                                       ? services_.revoke_attachments(entry.key(), entry.value())
                                       : entry.value());
+        while (!budget.try_add_mutation(entry.key(), value.size())) {
+          VARVE_CO_RETURN_IF_ERROR(co_await commit_keys(*store, std::exchange(transaction, {})));
+          budget = {};
+        }
         transaction.mutations.push_back({entry.key(), std::move(value)});
       }
       VARVE_CO_RETURN_IF_ERROR(co_await commit_keys(*store, std::move(transaction)));
