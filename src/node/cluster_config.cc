@@ -123,6 +123,10 @@ Status validate_cluster_config(const ClusterConfig& config) {
     return absl::InvalidArgumentError(
         "set either 'credentials_directory' or, on a trusted network, 'plaintext = true'");
   }
+  for (const std::string& name : config.revoked_credentials) {
+    if (const Status status = validate_name(name); !status.ok())
+      return make_error(StatusCode::kInvalidArgument, "'revoked_credentials': {}", status);
+  }
   const std::pair<const char*, bool> zero_checks[] = {
       {"retention", config.retention == 0s},
       {"lost_after", config.lost_after == 0s},

@@ -173,10 +173,12 @@ void print_summary(const admin::ClusterStatus& status) {
 }
 
 void print_nodes(const admin::ClusterStatus& status) {
-  std::vector<TableRow> rows{{"NODE", "STATE", "NBD ADDRESS", "PID", "DISKS", "STORED", ""}};
+  std::vector<TableRow> rows{
+      {"NODE", "STATE", "DOMAIN", "NBD ADDRESS", "PID", "DISKS", "STORED", ""}};
   for (const admin::NodeStatus& node : status.nodes()) {
     const admin::NodeReport& report = node.report();
-    TableRow row{fmt::to_string(node.id()), node.state(), node.nbd_address()};
+    TableRow row{fmt::to_string(node.id()), node.state(), node.failure_domain(),
+                 node.nbd_address()};
     if (node.is_removed()) row[1] += " (removed)";
     if (node.is_drained()) row[1] += " (complete)";
     if (node.has_report()) {

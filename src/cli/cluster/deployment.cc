@@ -1,5 +1,8 @@
 #include "cli/cluster/deployment.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_split.h>
 
 #include "base/parse.h"
@@ -22,7 +25,24 @@ struct HostAndPort {
   std::optional<uint16_t> port;
 };
 
+// An invisible character would name another host, directory or failure domain.
+Status check_is_visible(std::string_view name, const std::string& value) {
+  // A byte order mark, and the no-break and zero-width spaces, in UTF-8.
+  constexpr const char* invisible_characters[] = {"\xef\xbb\xbf", "\xc2\xa0", "\xe2\x80\x8b"};
+  const auto is_in_value = [&](const char* text) { return absl::StrContains(value, text); };
+  if (absl::StripAsciiWhitespace(value) == value &&
+      std::ranges::none_of(value, absl::ascii_iscntrl) &&
+      std::ranges::none_of(invisible_characters, is_in_value)) {
+    return {};
+  }
+  return make_error(StatusCode::kInvalidArgument,
+                    "{}='{}' has surrounding whitespace or an invisible character, such as the "
+                    "carriage return of a Windows line end",
+                    name, absl::CHexEscape(value));
+}
+
 Result<HostAndPort> parse_host_and_port(std::string_view text) {
+  VARVE_RETURN_IF_ERROR(check_is_visible("address", std::string(text)));
   HostAndPort result;
   const size_t colon_index = text.rfind(':');
   if (colon_index != std::string_view::npos && !text.ends_with(']')) {
@@ -45,6 +65,7 @@ Status apply_node_attribute(const std::string& attribute, node::NodeConfig& node
   const std::pair<std::string, std::string> pair =
       absl::StrSplit(attribute, absl::MaxSplits('=', 1));
   const auto& [key, value] = pair;
+  VARVE_RETURN_IF_ERROR(check_is_visible(key, value));
   if (key == "domain" && !value.empty()) {
     node.failure_domain = value;
   } else if (key == "roles") {
@@ -66,6 +87,18 @@ Status apply_node_attribute(const std::string& attribute, node::NodeConfig& node
   return {};
 }
 
+Status check_domain_spelling(const std::string& domain, const node::ClusterConfig& config) {
+  for (const node::NodeConfig& other : config.nodes) {
+    const std::string other_domain(absl::StripAsciiWhitespace(other.failure_domain));
+    if (other_domain == domain) return {};
+    if (!absl::EqualsIgnoreCase(other_domain, domain)) continue;
+    return make_error(StatusCode::kInvalidArgument,
+                      "domain='{}' differs only in case from domain='{}' of node {}", domain,
+                      other_domain, other.id);
+  }
+  return {};
+}
+
 Status append_node(const std::string& specification, NodeId id, node::ClusterConfig& config) {
   const std::vector<std::string> parts = absl::StrSplit(specification, ',');
   VARVE_ASSIGN_OR_RETURN(const HostAndPort address, parse_host_and_port(parts.front()));
@@ -78,6 +111,7 @@ Status append_node(const std::string& specification, NodeId id, node::ClusterCon
   for (const std::string& attribute : std::span(parts).subspan(1)) {
     VARVE_RETURN_IF_ERROR(apply_node_attribute(attribute, node));
   }
+  VARVE_RETURN_IF_ERROR(check_domain_spelling(node.failure_domain, config));
   if (node.data_directories.empty()) {
     node.data_directories.push_back(node::Path("/var/lib/varve") / node::get_node_name(node.id));
   }

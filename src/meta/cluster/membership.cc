@@ -1,5 +1,6 @@
 #include "meta/cluster/membership.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
@@ -68,6 +69,10 @@ void Membership::replace_nodes(const std::vector<KeyValue>& entries) {
       spdlog::error("ignoring a node record: key={} error={}", entry.key, record.status());
       continue;
     }
+    // Earlier releases have written "rack-1\r" into configurations. Each reader strips it, so that
+    // no node sees two spellings of one domain while the others are being upgraded.
+    const std::string domain(absl::StripAsciiWhitespace(record->failure_domain()));
+    if (!domain.empty()) record->set_failure_domain(domain);
     const NodeId id{record->id()};
     nodes_.emplace(id, *std::move(record));
   }
