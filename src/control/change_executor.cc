@@ -3,6 +3,7 @@
 #include "control/admin_client.h"
 #include "control/admin_conversions.h"
 #include "control/attachment_changes.h"
+#include "control/cluster_settings.h"
 #include "control/grant_revocation.h"
 #include "control/grants.h"
 #include "control/group_handlers.h"
@@ -28,6 +29,17 @@ Task<Status> drain_node(meta::NodeContext context, StatusCollector& status_colle
                             co_await status_collector.observe_current_state());
   VARVE_CO_RETURN_IF_ERROR(check_space_for_drain(observation, id));
   co_return co_await set_node_draining(context, id, /*is_draining=*/true, guard);
+}
+
+// Returns policy, with the settings on which all servers act.
+Task<Result<ChangePolicy>> read_cluster_policy(meta::NodeContext context, ChangePolicy policy) {
+  VARVE_CO_ASSIGN_OR_RETURN(SettingsByNode settings, co_await read_settings(context));
+  settings[context.node_id].set_retention_ns(policy.default_retention.count());
+  settings[context.node_id].set_allow_purge(policy.allow_purge);
+  const admin::ClusterSettings combined_settings = combine_settings(settings, context.membership);
+  policy.default_retention = Duration(combined_settings.retention_ns());
+  policy.allow_purge = combined_settings.allow_purge();
+  co_return policy;
 }
 
 Result<Duration> convert_retention(uint64_t retention_ns) {
@@ -150,7 +162,7 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
     case admin::Change::kPurgeImage:
       co_return co_await purge_disk(change.purge_image(), /*is_image=*/true, guard);
     case admin::Change::kDiscardDisk:
-      VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(change.discard_disk()));
+      VARVE_CO_RETURN_IF_ERROR(co_await check_purge_is_allowed(change.discard_disk()));
       co_return co_await disks_.call(&disk::DiskAdmin::discard_disk, change.discard_disk(), guard);
     case admin::Change::kDrainNode:
       VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
@@ -189,8 +201,9 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
 
 Task<Status> ChangeExecutor::run_operation(admin::RunOperation request,
                                            const meta::OperationGuard& guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto policy, co_await read_cluster_policy(context_, policy_));
   disk::DiskSettings settings;
-  settings.set_retention_ns(policy_.default_retention.count());
+  settings.set_retention_ns(policy.default_retention.count());
   *request.mutable_request()->mutable_new_disk_settings() = settings;
   VARVE_CO_ASSIGN_OR_RETURN(
       const disk::OperationRecord record,
@@ -201,11 +214,13 @@ Task<Status> ChangeExecutor::run_operation(admin::RunOperation request,
 
 Task<Result<admin::ChangeResponse>> ChangeExecutor::create_disks(
     const admin::CreateDisks& request, const meta::OperationGuard& guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto policy, co_await read_cluster_policy(context_, policy_));
   admin::ChangeResponse response;
   VARVE_CO_RETURN_IF_ERROR(
       co_await apply_to_each_disk(request.disks_size(), [&](size_t index) -> Task<Status> {
-        VARVE_CO_ASSIGN_OR_RETURN(const disk::DiskRecord record,
-                                  co_await create_disk(request.disks(index), guard));
+        VARVE_CO_ASSIGN_OR_RETURN(
+            const disk::DiskRecord record,
+            co_await create_disk(request.disks(index), policy.default_retention, guard));
         if (request.disks_size() == 1) *response.mutable_created_disk() = convert_disk(record, {});
         co_return Status();
       }));
@@ -213,6 +228,7 @@ Task<Result<admin::ChangeResponse>> ChangeExecutor::create_disks(
 }
 
 Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk request,
+                                                           Duration default_retention,
                                                            const meta::OperationGuard& guard) {
   disk::NewDisk disk{.name = request.name(),
                      .is_image = request.is_image(),
@@ -238,7 +254,7 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
         meta::ClusterVersion::v3, "a label"));
     *disk.settings.mutable_label_list() = request.label_list();
   }
-  disk.settings.set_retention_ns(settings.retention.value_or(policy_.default_retention).count());
+  disk.settings.set_retention_ns(settings.retention.value_or(default_retention).count());
   disk.settings.set_is_shared(request.is_shared());
   disk.settings.set_max_iops(request.max_iops());
   disk.settings.set_max_bytes_per_second(request.max_bytes_per_second());
@@ -289,15 +305,17 @@ Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,
                                                settings, guard);
 }
 
-Status ChangeExecutor::check_purge_is_allowed(std::string_view name) const {
-  if (policy_.allow_purge) return {};
-  return make_error(StatusCode::kPermissionDenied,
-                    "cannot purge '{}': the cluster does not set allow_purge", name);
+Task<Status> ChangeExecutor::check_purge_is_allowed(std::string name) const {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto policy, co_await read_cluster_policy(context_, policy_));
+  if (policy.allow_purge) co_return Status();
+  co_return make_error(StatusCode::kPermissionDenied,
+                       "cannot purge '{}': the cluster does not set allow_purge on every server",
+                       name);
 }
 
 Task<Status> ChangeExecutor::purge_disk(std::string name, bool is_image,
                                         const meta::OperationGuard& guard) {
-  VARVE_CO_RETURN_IF_ERROR(check_purge_is_allowed(name));
+  VARVE_CO_RETURN_IF_ERROR(co_await check_purge_is_allowed(name));
   const Result<disk::VersionedDisk> deleted = co_await disk::find_deleted_disk(context_.meta, name);
   // DiskAdmin explains why nothing of that name is deleted.
   if (!absl::IsNotFound(deleted.status())) {

@@ -6,6 +6,7 @@
 
 namespace varve::control {
 
+// Of this node. The first two are combined with those of the others: see cluster_settings.h.
 struct ChangePolicy {
   Duration default_retention = 72h;
   bool allow_purge = false;
@@ -29,7 +30,7 @@ class ChangeExecutor {
                                            const meta::OperationGuard& guard);
   Task<Result<admin::ChangeResponse>> create_disks(const admin::CreateDisks& request,
                                                    const meta::OperationGuard& guard);
-  Task<Result<disk::DiskRecord>> create_disk(admin::NewDisk request,
+  Task<Result<disk::DiskRecord>> create_disk(admin::NewDisk request, Duration default_retention,
                                              const meta::OperationGuard& guard);
   Task<Status> run_operation(admin::RunOperation request, const meta::OperationGuard& guard);
   Task<Status> delete_disk(std::string name, const admin::Delete& request,
@@ -37,7 +38,7 @@ class ChangeExecutor {
   Task<Status> undelete_disk(std::string name, bool is_image, const meta::OperationGuard& guard);
   Task<Status> change_settings(admin::ChangeSettings request, const meta::OperationGuard& guard);
   Task<Status> purge_disk(std::string name, bool is_image, const meta::OperationGuard& guard);
-  Status check_purge_is_allowed(std::string_view name) const;
+  Task<Status> check_purge_is_allowed(std::string name) const;
   Task<Status> remove_node_safely(NodeId id, bool is_forced, const meta::OperationGuard& guard);
 
   meta::NodeContext context_;

@@ -176,7 +176,9 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
   switch (query.query_case()) {
     case admin::Query::kGetStatus:
       *response.mutable_status() = co_await status_collector_.collect_status();
-      response.set_default_retention_ns(executor_.get_policy().default_retention.count());
+      response.set_default_retention_ns(
+          std::max<uint64_t>(response.status().settings().retention_ns(),
+                             executor_.get_policy().default_retention.count()));
       co_return Status();
     case admin::Query::kDescribeDisk: {
       VARVE_CO_ASSIGN_OR_RETURN(*response.mutable_details(),

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/cluster_metrics.h"
+#include "control/cluster_settings.h"
 #include "control/disk_inspector.h"
 #include "control/grant_revocation.h"
 #include "control/node_lifecycle.h"
@@ -27,6 +28,8 @@ constexpr size_t min_serving_node_count = 3;
 constexpr size_t tolerated_failure_count = 2;
 constexpr Duration unowned_expiry_interval = 10s;
 constexpr Duration operation_check_interval = 1s;
+// The state of a node also changes which settings count.
+constexpr Duration settings_check_interval = 1s;
 
 // Logs an error only when it differs from that of the previous run.
 Task<> run_periodic_task(std::string name, Duration interval, std::function<Task<Status>()> task) {
@@ -63,8 +66,7 @@ Task<> Controller::run_leader_tasks() {
       context_.meta, disk::operation_lease_key_prefix,
       [&](const std::vector<meta::KeyValue>& leases) { has_operation_leases = !leases.empty(); });
   TaskGroup tasks;
-  tasks.spawn(failure_detector_.detect_failures());
-  tasks.spawn(store::maintain_partition_table(context_, options_.block_layout));
+  tasks.spawn(run_tasks_with_settings());
   tasks.spawn(services_.clock.persist_uptime_periodically([this] { return is_in_outage(); }));
   tasks.spawn(services_.journal.watch_for_abandoned_records());
   tasks.spawn(deliver_revocations(context_));
@@ -110,6 +112,31 @@ Task<> Controller::run_leader_tasks() {
         co_return Status();
       }));
   co_await tasks.wait_until_empty();
+}
+
+// Detects failures and maintains the partition table, with the combined settings of all servers.
+Task<> Controller::run_tasks_with_settings() {
+  std::vector<meta::KeyValue> entries;
+  meta::PrefixWatcher watcher(context_.meta.get_unjournaled_store(), settings_key_prefix,
+                              [&](const auto& new_entries) { entries = new_entries; });
+  while (!watcher.has_snapshot()) co_await watcher.wait_for_change();
+  std::optional<store::BlockLayout> layout;
+  TaskGroup detection;
+  TaskGroup table_maintenance;
+  for (;; co_await watcher.wait_for_change(settings_check_interval)) {
+    SettingsByNode settings = parse_settings(entries, context_.membership);
+    admin::ClusterSettings& own_settings = settings[context_.node_id];
+    own_settings.set_lost_after_ns(options_.failure_detector.lost_after.count());
+    own_settings.set_has_erasure_coding(options_.block_layout == store::BlockLayout::stripes);
+    const admin::ClusterSettings combined = combine_settings(settings, context_.membership);
+    failure_detector_.set_lost_after(Duration(combined.lost_after_ns()));
+    if (detection.empty()) detection.spawn(failure_detector_.detect_failures());
+    const store::BlockLayout new_layout =
+        combined.has_erasure_coding() ? store::BlockLayout::stripes : store::BlockLayout::replicas;
+    if (std::exchange(layout, new_layout) == new_layout) continue;
+    table_maintenance.cancel_all();
+    table_maintenance.spawn(store::maintain_partition_table(context_, new_layout));
+  }
 }
 
 // Whether so many nodes have failed that history cannot be restored. A cluster that is only full is

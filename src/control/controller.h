@@ -44,6 +44,7 @@ class Controller {
 
  private:
   Task<> run_leader_tasks();
+  Task<> run_tasks_with_settings();
   Task<bool> is_in_outage();
   Task<Status> move_disks_off_draining_nodes();
   Task<Status> remove_obsolete_records();

@@ -29,6 +29,7 @@ class FailureDetector {
   Task<bool> can_reach_majority();
   // Never returns. Each call starts with every unresponsive duration at zero.
   Task<> detect_failures();
+  void set_lost_after(Duration lost_after) { options_.lost_after = lost_after; }
 
  private:
   using Responses = std::map<NodeId, bool>;

@@ -5,6 +5,7 @@
 
 #include "base/message.h"
 #include "control/admin.pb.h"
+#include "control/cluster_settings.h"
 #include "control/control_methods.h"
 #include "control/mount_record.h"
 #include "disk/catalog/catalog.h"
@@ -72,7 +73,19 @@ Task<Result<LogRecords>> read_log_records(meta::MetaStore& meta, meta::Revision 
 }  // namespace
 
 Task<admin::ClusterStatus> StatusCollector::collect_status() {
+  std::optional<Result<SettingsByNode>> settings;
+  Condition has_settings;
+  TaskGroup settings_read;
+  settings_read.spawn(store_result(
+      run_with_timeout(get_probe_timeout() * etcd_timeout_factor, read_settings(context_)),
+      settings, has_settings));
   admin::ClusterStatus status = summarize_cluster(co_await observe_cluster({}));
+  co_await settings_read.wait_until_empty();
+  if (settings && settings->ok() && !(*settings)->empty()) {
+    *status.mutable_settings() = combine_settings(**settings, context_.membership);
+    for (const std::string& line : describe_differences(**settings, status.settings()))
+      status.add_warnings(line);
+  }
   status.set_cluster_version(get_value(context_.membership.get_cluster_version()));
   if (!context_.membership.is_upgrade_complete(meta::supported_cluster_version) &&
       !status.nodes().empty())

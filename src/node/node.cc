@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "control/admin_conversions.h"
+#include "control/cluster_settings.h"
 #include "control/control_methods.h"
 #include "control/etcd_grant_checker.h"
 #include "control/node_lifecycle.h"
@@ -30,6 +31,15 @@ constexpr size_t max_sibling_count = 4;
 Task<Status> probe_started_loop(NodeLoop& loop, bool is_started) {
   if (!is_started) co_return absl::UnavailableError("the node is starting");
   co_return co_await loop.call([]() -> Task<Status> { co_return Status(); });
+}
+
+admin::ClusterSettings make_settings(const control::ControlPlaneOptions& options) {
+  admin::ClusterSettings settings;
+  settings.set_retention_ns(options.policy.default_retention.count());
+  settings.set_allow_purge(options.policy.allow_purge);
+  settings.set_lost_after_ns(options.controller.failure_detector.lost_after.count());
+  settings.set_has_erasure_coding(options.controller.block_layout == store::BlockLayout::stripes);
+  return settings;
 }
 
 nbd::NbdThread make_nbd_thread(meta::NodeContext context, exports::ExportProvider& provider,
@@ -203,6 +213,10 @@ Task<Status> Node::start_control_loop() {
       fail_after(session_.wait_until_superseded(control_loop_.get_meta())));
   control_loop_.get_tasks().spawn(fail_after(rollback_check_->watch_for_rollback()));
   control_loop_.get_tasks().spawn(metadata_journal_->record_join());
+  if (!server_loops_.empty()) {
+    VARVE_CO_RETURN_IF_ERROR(co_await control::publish_settings(unjournaled_meta, get_id(),
+                                                                make_settings(options_.control)));
+  }
   if (!environment_.record_devices) co_return Status();
   co_return co_await environment_.record_devices(control_loop_.get_meta());
 }

@@ -179,8 +179,8 @@ Status write_etcd_bundles(const node::ClusterConfig& config,
   return {};
 }
 
-// Only the cluster knows which nodes are removed. Returns an id that no node has had.
-NodeId erase_removed_nodes(node::ClusterConfig& config, bool is_json) {
+// Returns an empty status if the cluster does not respond.
+admin::ClusterStatus try_read_status(const node::ClusterConfig& config, bool is_json) {
   admin::ClusterStatus cluster;
   const Status status = run_session(config, is_json, [&](Session& session) -> Task<Status> {
     VARVE_CO_ASSIGN_OR_RETURN(cluster, co_await session.admin.get_status());
@@ -188,6 +188,29 @@ NodeId erase_removed_nodes(node::ClusterConfig& config, bool is_json) {
   });
   if (!status.ok())
     print_warning(is_json, fmt::format("assuming that no node was removed, because {}", status));
+  return cluster;
+}
+
+// The administrator's file need not have the changes that the nodes' files have had since.
+node::ClusterConfig adopt_settings(node::ClusterConfig config, const admin::ClusterStatus& cluster,
+                                   bool is_json) {
+  if (!cluster.has_settings()) return config;
+  const auto adopt_value = [&](std::string_view key, auto& field, auto value) {
+    if (std::exchange(field, value) == value) return;
+    print_warning(is_json, fmt::format("the new node gets the cluster's '{}', which differs from "
+                                       "that in the administrator's file",
+                                       key));
+  };
+  const admin::ClusterSettings& settings = cluster.settings();
+  adopt_value("retention", config.retention, Duration(settings.retention_ns()));
+  adopt_value("allow_purge", config.allow_purge, settings.allow_purge());
+  adopt_value("lost_after", config.lost_after, Duration(settings.lost_after_ns()));
+  adopt_value("erasure_coding", config.has_erasure_coding, settings.has_erasure_coding());
+  return config;
+}
+
+// Only the cluster knows which nodes are removed. Returns an id that no node has had.
+NodeId erase_removed_nodes(node::ClusterConfig& config, const admin::ClusterStatus& cluster) {
   NodeId last_id = std::ranges::max(config.nodes, {}, &node::NodeConfig::id).id;
   for (const admin::NodeStatus& node : cluster.nodes()) {
     const NodeId id{node.id()};
@@ -262,10 +285,12 @@ Result<NodeId> add_deployment_node(const node::Path& config_path, const std::str
                       "add a node to a local cluster with `varve cluster up --nodes {}`",
                       config.nodes.size() + 1);
   }
-  const NodeId id = erase_removed_nodes(config, is_json);
+  const admin::ClusterStatus cluster = try_read_status(config, is_json);
+  const NodeId id = erase_removed_nodes(config, cluster);
   VARVE_RETURN_IF_ERROR(append_node(specification, id, config));
   VARVE_RETURN_IF_ERROR(node::validate_cluster_config(config));
-  VARVE_RETURN_IF_ERROR(write_node_bundle(config, config.nodes.back()));
+  VARVE_RETURN_IF_ERROR(
+      write_node_bundle(adopt_settings(config, cluster, is_json), config.nodes.back()));
   VARVE_RETURN_IF_ERROR(node::write_private_file(node::find_config_file(config_path),
                                                  node::format_cluster_config(config)));
   return config.nodes.back().id;
@@ -278,7 +303,7 @@ Status write_client_bundle(const node::ClusterConfig& config, const rpc::PeerIde
   }
   VARVE_RETURN_IF_ERROR(require_empty_directory(output_directory));
   node::ClusterConfig bundle = config;
-  erase_removed_nodes(bundle, is_json);
+  erase_removed_nodes(bundle, try_read_status(config, is_json));
   bundle = relocate_config(std::move(bundle), output_directory);
   bundle.etcd_endpoints.clear();
   VARVE_RETURN_IF_ERROR(
