@@ -30,6 +30,7 @@ bool has_put(const Transaction& transaction) {
 
 // A cluster with too few running nodes for the journal must still start and remove nodes.
 // A recovery may undo these changes, but keeps them with every later change that is journaled.
+// So a command that makes one waits for the journal itself, before it reports success.
 bool is_exempt_from_journal(std::string_view key) {
   constexpr std::string_view prefixes[] = {"nodes/", "identity/", incarnation_key_prefix,
                                            "revoked_credentials/", "audit/"};

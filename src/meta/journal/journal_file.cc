@@ -8,7 +8,8 @@
 namespace varve::meta {
 namespace {
 
-constexpr uint32_t frame_magic = 0x4a4d5256;  // "VRMJ"
+constexpr uint32_t frame_magic = 0x4a4d5256;     // "VRMJ"
+constexpr uint32_t position_magic = 0x504d5256;  // "VRMP"
 constexpr uint32_t frame_version = 1;
 constexpr uint64_t frame_alignment = Buffer::direct_io_alignment;
 // A file has space for changes of the size of its listing, and at least this.
@@ -31,6 +32,22 @@ struct FrameHeader {
 };
 static_assert(sizeof(FrameHeader) == 40 && offsetof(FrameHeader, checksum) == 36);
 static_assert(std::has_unique_object_representations_v<FrameHeader>);
+
+// The contents of the file "position". It lies within one sector, so a power loss leaves the old or
+// the new one. It tells a damaged last frame from a torn one, which was never acknowledged.
+struct PositionRecord {
+  uint32_t magic = position_magic;
+  uint32_t version = frame_version;
+  Revision revision{};
+  RecoveryCount recovery_count{};
+  uint32_t checksum = 0;  // CRC32C of bytes [0, 20).
+
+  uint32_t compute_checksum() const {
+    return compute_crc32c(get_object_bytes(*this).first(offsetof(PositionRecord, checksum)));
+  }
+};
+static_assert(sizeof(PositionRecord) == 24 && offsetof(PositionRecord, checksum) == 20);
+static_assert(std::has_unique_object_representations_v<PositionRecord>);
 
 uint64_t get_frame_size(uint64_t payload_size) {
   return (sizeof(FrameHeader) + payload_size + frame_alignment - 1) / frame_alignment *
@@ -128,10 +145,27 @@ Task<Result<Buffer>> sync_and_read_file(FileSystem& file_system, std::string pat
   co_return co_await (*file)->read(0, size);
 }
 
-JournalContents decode_files(const std::array<Result<Buffer>, 2>& files) {
+std::string get_position_path(const std::string& directory) { return directory + "/position"; }
+
+// Returns the default for a missing or damaged file, which is no evidence of a lost frame.
+Task<JournalPosition> read_recorded_position(FileSystem& file_system, std::string directory) {
+  const Result<Buffer> bytes =
+      co_await sync_and_read_file(file_system, get_position_path(directory));
+  if (!bytes.ok()) co_return JournalPosition();
+  ByteReader reader(*bytes);
+  const auto record = reader.read<PositionRecord>();
+  if (!reader.is_valid() || record.magic != position_magic || record.version != frame_version ||
+      record.checksum != record.compute_checksum()) {
+    co_return JournalPosition();
+  }
+  co_return JournalPosition{record.recovery_count, record.revision};
+}
+
+JournalContents decode_files(const std::array<Result<Buffer>, 2>& files,
+                             JournalPosition recorded_position) {
   JournalContents contents;
   FileScan newest_scan;
-  JournalPosition newest_position;
+  JournalPosition newest_position = recorded_position;
   for (const Result<Buffer>& file : files) {
     contents.damage.Update(file.status());
     if (!file.ok()) continue;
@@ -170,12 +204,17 @@ Result<Buffer> merge_frames(const Buffer& file, Revision previous_revision,
 }  // namespace
 
 Task<JournalContents> read_journal(FileSystem& file_system, std::string data_directory) {
+  // It is written after the frames, so it is read before them.
+  const JournalPosition recorded_position =
+      co_await read_recorded_position(file_system, get_directory(data_directory));
   std::array<Result<Buffer>, 2> files;
   for (size_t index = 0; index < files.size(); ++index) {
     files[index] = co_await sync_and_read_file(file_system,
                                                get_file_path(get_directory(data_directory), index));
   }
-  auto decode = [files = std::move(files)] { return decode_files(files); };
+  auto decode = [files = std::move(files), recorded_position] {
+    return decode_files(files, recorded_position);
+  };
   co_return co_await run_in_worker(std::move(decode));
 }
 
@@ -183,7 +222,7 @@ JournalWriter::JournalWriter(FileSystem& file_system, std::string data_directory
     : file_system_(file_system), directory_(get_directory(data_directory)) {}
 
 Task<bool> JournalWriter::load_position() {
-  JournalPosition newest_position;
+  JournalPosition newest_position = co_await read_recorded_position(file_system_, directory_);
   for (size_t index = 0; index < files_.size(); ++index) {
     const Result<Buffer> bytes =
         co_await sync_and_read_file(file_system_, get_file_path(directory_, index));
@@ -216,7 +255,7 @@ Task<Status> JournalWriter::append_changes(Revision revision, JournalEntries cha
         end_offset_, encode_frame(position_.revision, position, changes)));
     end_offset_ += frame_size;
     position_ = position;
-    co_return Status();
+    co_return co_await record_position();
   }
   VARVE_CO_ASSIGN_OR_RETURN(Buffer bytes, co_await file.read(0, end_offset_));
   auto merge = [bytes = std::move(bytes), previous_revision = position_.revision, position,
@@ -241,8 +280,31 @@ Task<Status> JournalWriter::replace_file(JournalPosition position, Buffer frame)
   // The holders get the same changes, and would otherwise all replace their files at once.
   const uint64_t jitter = Runtime::get_current().get_random() % (change_space / 4);
   max_end_offset_ = std::min(size, expected_size - jitter);
+  VARVE_CO_RETURN_IF_ERROR(co_await record_position());
   if (!is_rule_enforced("meta.journal_reserves_space")) co_return Status();
   co_return (co_await reserve_file(1 - index, expected_size)).status();
+}
+
+Task<Status> JournalWriter::record_position() {
+  if (!is_rule_enforced("meta.journal_records_its_position")) co_return Status();
+  const auto write_record = [this]() -> Task<Status> {
+    if (position_file_ == nullptr) {
+      VARVE_CO_ASSIGN_OR_RETURN(auto file, co_await file_system_.open_file(
+                                               get_position_path(directory_), OpenMode::create));
+      VARVE_CO_RETURN_IF_ERROR(co_await file_system_.sync_directory(directory_));
+      position_file_ = std::move(file);
+    }
+    PositionRecord record{.revision = position_.revision,
+                          .recovery_count = position_.recovery_count};
+    record.checksum = record.compute_checksum();
+    Buffer block = Buffer::allocate_aligned(frame_alignment);
+    std::fill(std::ranges::copy(get_object_bytes(record), block.begin()).out, block.end(),
+              std::byte{});
+    co_return co_await position_file_->write_and_sync(0, std::move(block));
+  };
+  const Status status = co_await write_record();
+  // A device that was full before the file existed must still accept changes.
+  co_return absl::IsResourceExhausted(status) ? Status() : status;
 }
 
 Task<Result<uint64_t>> JournalWriter::reserve_file(size_t file_index, uint64_t size) {

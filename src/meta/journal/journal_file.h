@@ -22,7 +22,8 @@ struct JournalContents {
 Task<JournalContents> read_journal(FileSystem& file_system, std::string data_directory);
 
 // Invariant: after a crash at any point, read_journal finds the last position for which a call has
-// succeeded, or a later one. Both files keep their space, so a full device accepts changes.
+// succeeded, or a later one, or else reports damage. Both files keep their space, so a full device
+// accepts changes.
 // Thread: one event loop; calls must not overlap.
 class JournalWriter {
  public:
@@ -39,12 +40,14 @@ class JournalWriter {
 
  private:
   Task<Status> replace_file(JournalPosition position, Buffer frame);
+  Task<Status> record_position();
   // Returns the size of the file, which is below size only if the device is full.
   Task<Result<uint64_t>> reserve_file(size_t file_index, uint64_t size);
 
   FileSystem& file_system_;
   const std::string directory_;
   std::array<std::unique_ptr<File>, 2> files_;
+  std::unique_ptr<File> position_file_;
   size_t current_index_ = 0;
   JournalPosition position_;
   uint64_t end_offset_ = 0;
