@@ -9,6 +9,7 @@
 #include "gc/gc_requests.h"
 #include "gc/unchecked_losses.h"
 #include "meta/cluster/membership.h"
+#include "meta/journal/journal_protocol.h"
 
 namespace varve::control {
 namespace {
@@ -28,6 +29,7 @@ class StatusBuilder {
   admin::ClusterStatus build_status() && {
     for (const auto& [id, node] : observation_.nodes) add_node(id, node);
     check_role_counts();
+    check_journal_holders();
     add_etcd_members();
     add_store();
     check_streams();
@@ -154,6 +156,24 @@ class StatusBuilder {
     } else if (server_count_ < fault_tolerant_server_count) {
       add_reason(Health::degraded, "{} servers are up, so losing two would stop every disk",
                  server_count_);
+    }
+  }
+
+  // Any node can be a holder, also while it starts. The other checks report absent nodes.
+  void check_journal_holders() {
+    const size_t usable_count = std::ranges::count_if(observation_.reports, [](const auto& report) {
+      return !report.second.lacks_metadata_journal();
+    });
+    if (usable_count == observation_.reports.size()) return;
+    const size_t required_count = meta::get_required_copy_count(observation_.nodes.size());
+    if (usable_count < required_count) {
+      add_reason(Health::unavailable,
+                 "changes of etcd need {} metadata journals, and {} are usable", required_count,
+                 usable_count);
+    } else if (usable_count < required_count + 2) {
+      add_reason(Health::degraded,
+                 "{} metadata journals are usable, so losing two would stop folds and takeovers",
+                 usable_count);
     }
   }
 

@@ -557,6 +557,10 @@ Task<Result<admin::NodeReport>> Node::collect_report() {
   for (const std::string& fault : health_agent_->list_faults()) report.add_wait_reasons(fault);
   const Status refusal = session_.get_refusal();
   if (refusal.ok() && session_.lacks_etcd()) report.add_wait_reasons("it cannot reach etcd");
+  const meta::JournalHolder& holder = metadata_journal_->get_holder();
+  report.set_lacks_metadata_journal(!holder.can_acknowledge());
+  if (const Status error = holder.get_write_error(); !error.ok())
+    report.add_wait_reasons(fmt::format("it cannot write its metadata journal: {}", error));
   if (!is_ready_) {
     report.add_wait_reasons(describe_start_phase());
     co_return report;

@@ -61,9 +61,15 @@ void JournalHolder::seal() {
                              "node {} waits for the end of `varve cluster recover`", node_id_));
 }
 
+bool JournalHolder::can_acknowledge() const {
+  return refusal_.ok() && write_error_.ok() && (tasks_.empty() || synced_revision_ != Revision{});
+}
+
+// After a failed write only a later one can show that the files work again.
 bool JournalHolder::is_requested() const {
   return refusal_.ok() &&
-         services_.runtime.get_monotonic_time() - last_request_time_ < idle_timeout;
+         (services_.runtime.get_monotonic_time() - last_request_time_ < idle_timeout ||
+          !write_error_.ok());
 }
 
 Task<Result<SyncJournalResponse>> JournalHolder::handle_sync(SyncJournalRequest request) {
@@ -125,7 +131,8 @@ Task<Status> JournalHolder::write_listing_and_changes() {
   TaskGroup watcher;
   watcher.spawn(watch_changes());
   const JournalPosition position{recovery_count_, listing.revision};
-  VARVE_CO_RETURN_IF_ERROR(co_await writer_.write_listing(position, std::move(keys)));
+  write_error_ = co_await writer_.write_listing(position, std::move(keys));
+  VARVE_CO_RETURN_IF_ERROR(write_error_);
   error_ = {};
   while (true) {
     synced_revision_ = writer_.get_position().revision;
@@ -135,8 +142,8 @@ Task<Status> JournalHolder::write_listing_and_changes() {
     if (needs_listing_ || !is_requested()) co_return Status();
     unwritten_bytes_ = 0;
     JournalEntries changes = std::exchange(unwritten_changes_, {});
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await writer_.append_changes(received_revision_, std::move(changes)));
+    write_error_ = co_await writer_.append_changes(received_revision_, std::move(changes));
+    VARVE_CO_RETURN_IF_ERROR(write_error_);
   }
 }
 

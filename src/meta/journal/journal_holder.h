@@ -29,6 +29,10 @@ class JournalHolder {
   void refuse_requests(Status refusal);
   // Likewise, for a recovery.
   void seal();
+  // Why the files cannot be written, or OK.
+  Status get_write_error() const { return refusal_.ok() ? write_error_ : Status(); }
+  // False after a failure or a refusal, and from a request until the first listing is synced.
+  bool can_acknowledge() const;
 
  private:
   Task<Result<SyncJournalResponse>> handle_sync(SyncJournalRequest request);
@@ -52,6 +56,7 @@ class JournalHolder {
   JournalWriter writer_;
   Status refusal_;  // Permanent: the node is sealed or removed, or lacks the journal's device.
   Status error_;    // Why the last listing or write has failed, until the next listing is synced.
+  Status write_error_;  // Likewise, without the errors of etcd.
   MonotonicTime last_request_time_;
   std::multiset<Revision> awaited_revisions_;
 

@@ -46,6 +46,7 @@ class MetadataJournal {
   bool requires_restart() const { return requires_restart_; }
   // What the node waits for, or OK.
   Status get_fault() const;
+  const JournalHolder& get_holder() const { return holder_; }
 
  private:
   Task<Status> raise_seal(Seal seal);
