@@ -52,6 +52,10 @@ Status check_identity_is_readable(const Path& directory) {
                     std::string(status.message()));
 }
 
+std::string format_identity(int version, std::string_view cluster_id, NodeId id) {
+  return fmt::format("version={} cluster_id={} node_id={}", version, cluster_id, id);
+}
+
 }  // namespace
 
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
@@ -59,15 +63,20 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
   Result<HostFile> lock = acquire_file_lock(directory / "lock");
   VARVE_RETURN_IF_ERROR(lock.status());
   const Path identity_path = directory / "identity";
-  const std::string expected_identity =
-      fmt::format("version=1 cluster_id={} node_id={}", cluster_id, id);
+  const std::string expected_identity = format_identity(1, cluster_id, id);
   if (!is_existing_path(identity_path)) {
     VARVE_RETURN_IF_ERROR(write_private_file(identity_path, expected_identity + "\n"));
   }
   VARVE_RETURN_IF_ERROR(check_identity_is_readable(directory));
   VARVE_ASSIGN_OR_RETURN(std::string identity, read_text_file(identity_path));
   absl::StripAsciiWhitespace(&identity);
-  if (identity != expected_identity) {
+  if (identity != expected_identity && identity != format_identity(2, cluster_id, id)) {
+    if (identity.ends_with(expected_identity.substr(expected_identity.find(' ')))) {
+      return make_error(StatusCode::kFailedPrecondition,
+                        "'{}' says '{:.100}', but this binary supports only versions 1 and 2; "
+                        "install a newer release",
+                        identity_path.string(), identity);
+    }
     return make_error(StatusCode::kFailedPrecondition,
                       "the data directory belongs to another node or cluster: '{}' says '{:.100}', "
                       "expected '{}'",
@@ -77,6 +86,32 @@ Result<HostFile> claim_data_directory(const Path& directory, std::string_view cl
     return absl::FailedPreconditionError(describe_superseded_device(directory, id));
   }
   return lock;
+}
+
+Status exclude_older_releases(const Path& directory) {
+  constexpr std::string_view former_version = "version=1 ";
+  const Path path = directory / "identity";
+  VARVE_ASSIGN_OR_RETURN(const std::string identity, read_text_file(path));
+  const size_t offset = identity.find(former_version);
+  if (offset == std::string::npos) return {};
+  // One byte changes, so this cannot tear, and needs no space on most file systems.
+  VARVE_ASSIGN_OR_RETURN(const HostFile file, HostFile::open(path, O_WRONLY));
+  VARVE_RETURN_IF_ERROR(file.write_at(offset, to_bytes(std::string_view("version=2"))));
+  return file.sync();
+}
+
+Status check_directories_are_distinct(const std::vector<Path>& directories) {
+  for (auto first = directories.begin(); first != directories.end(); ++first) {
+    for (auto second = first + 1; second != directories.end(); ++second) {
+      std::error_code error;
+      if (!std::filesystem::equivalent(*first, *second, error)) continue;
+      return make_error(StatusCode::kFailedPrecondition,
+                        "'{}' and '{}' are the same directory, as when one device is mounted "
+                        "twice; mount the right device, or remove one from the configuration",
+                        first->string(), second->string());
+    }
+  }
+  return {};
 }
 
 bool is_data_directory_claimed(const Path& directory) {

@@ -9,6 +9,13 @@ namespace varve::node {
 Result<HostFile> claim_data_directory(const Path& directory, std::string_view cluster_id,
                                       NodeId id);
 
+// Changes the identity of a claimed directory to one that the releases before cluster version 4
+// refuse, before they change a file or read etcd.
+Status exclude_older_releases(const Path& directory);
+
+// Compares devices and inodes, so the directories must exist. A process can take one lock twice.
+Status check_directories_are_distinct(const std::vector<Path>& directories);
+
 // False for a directory that is missing or new.
 bool is_data_directory_claimed(const Path& directory);
 

@@ -217,6 +217,10 @@ Task<Status> Node::start_control_loop() {
     VARVE_CO_RETURN_IF_ERROR(co_await control::publish_settings(unjournaled_meta, get_id(),
                                                                 make_settings(options_.control)));
   }
+  for (const health::Device& device : options_.devices) {
+    if (environment_.exclude_older_releases)
+      control_loop_.get_tasks().spawn(exclude_older_releases(device.directory));
+  }
   if (!environment_.record_devices) co_return Status();
   co_return co_await environment_.record_devices(control_loop_.get_meta());
 }
@@ -262,6 +266,19 @@ Task<Status> Node::watch_for_recovery() {
   log_handover_ = (co_await run_with_timeout(log_stop_timeout, log_loop_->call(stop_log)))
                       .value_or(log::LogHandover());
   co_return status;
+}
+
+// The version in etcd does not suffice: an older release changes files before it reads that, and
+// reads the keys that preceded a recovery.
+Task<> Node::exclude_older_releases(std::string directory) {
+  meta::Membership& membership = control_loop_.get_membership();
+  while (!membership.has_version(meta::ClusterVersion::v4)) co_await membership.wait_for_change();
+  for (bool has_failed = false;; has_failed = true) {
+    const Status status = co_await environment_.exclude_older_releases(directory);
+    if (status.ok()) co_return;
+    if (!has_failed) spdlog::warn("event=identity_unsaved error=\"{}\"", status);
+    co_await sleep_for(device_recovery_period);
+  }
 }
 
 Task<> Node::fail_after(Task<Status> task) {

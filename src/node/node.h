@@ -49,6 +49,7 @@ class Node {
   Task<Status> start_control_loop();
   Task<Status> listen_and_join_etcd();
   Task<Status> watch_for_recovery();
+  Task<> exclude_older_releases(std::string directory);
   // Ends the node with the error of task.
   Task<> fail_after(Task<Status> task);
   Task<Status> start_log_role();

@@ -94,6 +94,8 @@ struct NodeEnvironment {
   std::function<Task<Status>(meta::MetaStore&)> check_devices;
   // Optional. Likewise, but called once this process has superseded the node's earlier ones.
   std::function<Task<Status>(meta::MetaStore&)> record_devices;
+  // Optional. It is called on the control loop for each device, once the cluster has version 4.
+  std::function<Task<Status>(const std::string& directory)> exclude_older_releases;
   // Required if NodeOptions::is_log_excluded. It is called on the control loop, and succeeds if the
   // next process would use that device.
   std::function<Task<Status>()> probe_excluded_log_device;

@@ -242,6 +242,7 @@ class NodeProcess {
                              claim_data_directory(directory, config_.cluster_id, node_.id));
       locks_.push_back(std::move(lock));
     }
+    VARVE_RETURN_IF_ERROR(check_directories_are_distinct(node_.list_device_directories()));
     for (const std::string& directory : node_.get_store_directories()) {
       VARVE_RETURN_IF_ERROR(wait_for_earlier_file_operations(directory));
     }
@@ -355,6 +356,9 @@ class NodeProcess {
     };
     environment.record_devices = [this](meta::MetaStore& meta) {
       return record_devices(meta, node_);
+    };
+    environment.exclude_older_releases = [this](const std::string& directory) {
+      return runtime_->run_blocking([directory] { return exclude_older_releases(directory); });
     };
     for (const health::ExcludedDevice& excluded : options.excluded_devices) {
       if (!excluded.device.has_log) continue;
