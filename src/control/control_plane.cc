@@ -90,22 +90,13 @@ void ControlPlane::register_handlers(rpc::RpcServer& server) {
       [this](const admin::Empty& /*request*/) { return status_collector_.report_large_catalog(); });
 }
 
-// The control port accepts connections before the node has read the other nodes' revocations.
-Status ControlPlane::check_credential(const rpc::PeerIdentity& peer) const {
-  if (revocations_ == nullptr || !revocations_->contains(peer.name)) return {};
-  return make_error(StatusCode::kUnauthenticated, "the credential of name={} is revoked",
-                    peer.name);
-}
-
 Task<Result<BufferChain>> ControlPlane::handle_query_request(rpc::RpcRequest request) {
-  VARVE_CO_RETURN_IF_ERROR(check_credential(request.peer));
   VARVE_CO_ASSIGN_OR_RETURN(auto query, parse_message<admin::Query>(request.body));
   VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await run_query(std::move(query)));
   co_return BufferChain{serialize_message(response)};
 }
 
 Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
-  VARVE_CO_RETURN_IF_ERROR(check_credential(request.peer));
   VARVE_CO_ASSIGN_OR_RETURN(const auto message, parse_message<admin::ChangeRequest>(request.body));
   VARVE_CO_ASSIGN_OR_RETURN(
       const admin::ChangeResponse response,

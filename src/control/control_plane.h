@@ -47,7 +47,6 @@ class ControlPlane {
   // A hint; it may be empty.
   std::string find_controller_address() const;
   void register_handlers(rpc::RpcServer& server);
-  Status check_credential(const rpc::PeerIdentity& peer) const;
   Task<Result<BufferChain>> handle_query_request(rpc::RpcRequest request);
   Task<Result<BufferChain>> handle_change(rpc::RpcRequest request);
   Task<Status> handle_unpaged_query(const admin::Query& query, admin::QueryResponse& response);

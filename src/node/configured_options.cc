@@ -36,6 +36,10 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const DeviceS
   NodeOptions options{.cluster_id = config.cluster_id,
                       .record = make_node_record(node, capacity_bytes),
                       .object_cache_bytes = caches.object_bytes};
+  for (const NodeConfig& peer : config.nodes) {
+    if (peer.id != node.id)
+      options.peer_control_addresses.push_back(peer.get_address(Service::control));
+  }
   options.store.local_store.index_cache_bytes = caches.index_bytes;
   options.disk.history_cache_bytes = caches.map_bytes_per_server_thread;
   options.control.history_cache_bytes = caches.control_map_bytes;

@@ -146,10 +146,6 @@ Task<> Node::start_node() {
 Task<Status> Node::start_roles() {
   start_phase_ = "waiting for etcd";
   VARVE_CO_RETURN_IF_ERROR(co_await start_control_loop());
-  if (environment_.tls != nullptr) {
-    revocation_follower_.emplace(control_loop_.get_meta(), environment_.tls->get_revocations());
-    VARVE_CO_RETURN_IF_ERROR(co_await revocation_follower_->publish_and_load(get_id()));
-  }
 
   start_phase_ = "opening its log and store";
   std::vector<Task<Status>> starts;
@@ -189,6 +185,13 @@ Task<Status> Node::start_control_loop() {
   // The start itself may be waiting for the metadata journal on that device.
   if (options_.is_log_excluded())
     control_loop_.get_tasks().spawn(fail_after(watch_excluded_log_device()));
+  if (environment_.tls != nullptr) {
+    revocation_follower_.emplace(control_loop_.get_meta(), environment_.tls->get_revocations(),
+                                 control::RevocationFollower::Options{
+                                     options_.recovery_count, options_.list_journal_directories()});
+    revocation_follower_->exchange_names(server, environment_.tls, options_.cluster_id,
+                                         options_.peer_control_addresses);
+  }
   // A server that is still starting confirms revocations too.
   if (!server_loops_.empty())
     revocation_receiver_.emplace(control_loop_.get_meta(), server, grant_cache_);
@@ -213,6 +216,9 @@ Task<Status> Node::start_control_loop() {
       fail_after(session_.wait_until_superseded(control_loop_.get_meta())));
   control_loop_.get_tasks().spawn(fail_after(rollback_check_->watch_for_rollback()));
   control_loop_.get_tasks().spawn(metadata_journal_->record_join());
+  // This precedes every wait for the journal, whose holders a saved name may wrongly exclude.
+  if (revocation_follower_)
+    VARVE_CO_RETURN_IF_ERROR(co_await revocation_follower_->publish_and_load(get_id()));
   if (!server_loops_.empty()) {
     VARVE_CO_RETURN_IF_ERROR(co_await control::publish_settings(unjournaled_meta, get_id(),
                                                                 make_settings(options_.control)));

@@ -20,6 +20,8 @@ struct NodeOptions {
   // The node listens on these addresses, and has each role whose address is not empty. The server
   // role needs server_address and nbd_address.
   meta::NodeRecord record;
+  // Of the other nodes of the configuration, for the time before the node has read etcd.
+  std::vector<std::string> peer_control_addresses;
   // That of the stores of NodeEnvironment::create_meta_store: at least the one that is saved.
   meta::RecoveryCount recovery_count{};
   uint64_t object_cache_bytes = gibibyte;

@@ -108,6 +108,11 @@ class NodeProcess {
         meta::load_seal(runtime_->get_file_system(), {directories.begin(), directories.end()}));
     VARVE_RETURN_IF_ERROR(set_recovery_count(seal.recovery_count));
     VARVE_ASSIGN_OR_RETURN(tls_, load_tls_context(config_));
+    if (tls_ != nullptr) {
+      runtime_->run(control::refuse_saved_names(runtime_->get_file_system(),
+                                                {directories.begin(), directories.end()},
+                                                tls_->get_revocations()));
+    }
     VARVE_RETURN_IF_ERROR(runtime_->run(exclude_unmounted_devices()));
     VARVE_RETURN_IF_ERROR(acquire_locks());
     VARVE_RETURN_IF_ERROR(probe_required_devices());

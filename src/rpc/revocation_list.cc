@@ -26,9 +26,17 @@ bool RevocationList::contains(std::string_view name) const {
 void RevocationList::add_names(std::span<const std::string> names) {
   const std::lock_guard lock(mutex_);
   for (const std::string& name : names) {
-    if (std::ranges::find(names_, name) == names_.end()) names_.push_back(name);
+    if (std::ranges::find(names_, name) != names_.end()) continue;
+    names_.push_back(name);
+    ++name_count_;
   }
-  name_count_ = names_.size();
+}
+
+void RevocationList::retain_names(const std::set<std::string>& names) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(names_, [&](const std::string& name) {
+    return !names.contains(name) && std::ranges::count(configured_names_, name) == 0;
+  });
 }
 
 std::string RevocationList::make_report() const {

@@ -11,7 +11,7 @@
 
 namespace varve::rpc {
 
-// The names of the credentials that a process refuses. It only grows. Thread: any.
+// The names of the credentials that a process refuses. Thread: any.
 class RevocationList {
  public:
   // A revoked node could report any name, so one report proves nothing.
@@ -25,10 +25,12 @@ class RevocationList {
 
   const std::vector<std::string>& get_configured_names() const { return configured_names_; }
   std::vector<std::string> get_names() const;
-  // Takes no lock.
+  // Includes the names that were removed, so it rises with each addition. Takes no lock.
   size_t get_name_count() const { return name_count_.load(std::memory_order_relaxed); }
   bool contains(std::string_view name) const;
   void add_names(std::span<const std::string> names);
+  // Removes all names but these and the configured ones.
+  void retain_names(const std::set<std::string>& names);
 
   // For a process without access to etcd, before its first connection. From now on it adds each
   // node that required_report_count servers have reported, and passes the new names to callback.

@@ -130,8 +130,11 @@ Task<Result<SecuredSocket>> TlsContext::connect(std::unique_ptr<Socket> socket) 
 }
 
 Task<Result<SecuredSocket>> TlsContext::accept(std::unique_ptr<Socket> socket) const {
-  return secure_socket(context_.get(), TlsSocket::Side::server, std::move(socket),
-                       records_per_key_);
+  VARVE_CO_ASSIGN_OR_RETURN(SecuredSocket secured,
+                            co_await secure_socket(context_.get(), TlsSocket::Side::server,
+                                                   std::move(socket), records_per_key_));
+  static_cast<TlsSocket&>(*secured.socket).fail_once_revoked(revocations_, secured.peer.name);
+  co_return secured;
 }
 
 Task<Result<SecuredSocket>> TlsContext::accept_http(std::unique_ptr<Socket> socket) const {

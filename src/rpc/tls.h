@@ -57,7 +57,7 @@ class TlsContext {
   Task<Result<SecuredSocket>> accept(std::unique_ptr<Socket> socket) const;
   // Like accept, but admits a monitor, and a peer without a certificate as a client without a name.
   Task<Result<SecuredSocket>> accept_http(std::unique_ptr<Socket> socket) const;
-  // A name that is added applies to later handshakes, and to the open results of connect.
+  // A name that is added applies to later handshakes, and to open results of connect and accept.
   RevocationList& get_revocations() const { return *revocations_; }
   // A TLS 1.3 session updates its sending key after this many records. A TLS 1.2 session with
   // AES-GCM ends once it has sent the bytes of this many full records.

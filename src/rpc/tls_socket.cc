@@ -244,7 +244,7 @@ Status TlsSocket::check_peer_is_not_revoked() {
   const size_t name_count = revocations_ == nullptr ? 0 : revocations_->get_name_count();
   if (name_count == checked_name_count_) return {};
   if (revocations_->contains(peer_name_)) {
-    return make_error(StatusCode::kUnavailable, "the credential of server name={} is revoked",
+    return make_error(StatusCode::kUnavailable, "the credential of peer name={} is revoked",
                       peer_name_);
   }
   checked_name_count_ = name_count;

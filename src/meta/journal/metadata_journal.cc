@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "meta/journal/recovery_record.h"
+#include "rpc/revocation_list.h"
 #include "runtime/combinators.h"
 
 namespace varve::meta {
@@ -34,9 +35,9 @@ MetadataJournal::MetadataJournal(const NodeRecord& record, RecoveryCount recover
       describe_journal_method, std::bind_front(&MetadataJournal::handle_describe, this));
   services_.server.register_message_handler<ReadJournalRequest>(
       read_journal_method, std::bind_front(&MetadataJournal::handle_read, this));
-  services_.server.register_message_handler<RecoverRequest>(
-      recover_method, std::bind_front(&MetadataJournal::handle_recover, this),
-      rpc::PeerRole::admin);
+  services_.server.register_handler(recover_method,
+                                    std::bind_front(&MetadataJournal::handle_recover, this),
+                                    rpc::PeerRole::admin);
 }
 
 void MetadataJournal::exclude_journal_device() {
@@ -162,6 +163,10 @@ Task<Result<JournalDescription>> MetadataJournal::handle_describe(DescribeJourna
   if (!saved_seal_.has_joined && is_rule_enforced("meta.empty_node_counts_as_missing"))
     description.set_loss("its directories are new");
   if (is_journal_excluded_) description.set_loss("it runs without the device of its journal");
+  if (services_.tls != nullptr) {
+    for (std::string& name : services_.tls->get_revocations().get_names())
+      description.add_revoked_names(std::move(name));
+  }
   description.set_seen_revision(get_value(services_.floor.get_progress().revision));
   description.set_uses_etcd(co_await probe_etcd());
   JournalContents contents = co_await read_newest_journal();
@@ -200,11 +205,14 @@ Task<Result<JournalEntries>> MetadataJournal::handle_read(ReadJournalRequest req
   co_return page;
 }
 
-Task<Result<RecoverResponse>> MetadataJournal::handle_recover(RecoverRequest request) {
+Task<Result<BufferChain>> MetadataJournal::handle_recover(rpc::RpcRequest request) {
+  VARVE_CO_ASSIGN_OR_RETURN(auto message, parse_message<RecoverRequest>(request.body));
   rpc::RpcClient rpc(services_.runtime, services_.tls, {.cluster_id = services_.cluster_id});
   RecoveryServices services{rpc, *record_store_, services_.create_recovered_store,
-                            services_.revoke_attachments};
-  co_return co_await recover_etcd(std::move(services), std::move(request));
+                            services_.revoke_attachments, request.peer.name};
+  VARVE_CO_ASSIGN_OR_RETURN(const RecoverResponse response,
+                            co_await recover_etcd(std::move(services), std::move(message)));
+  co_return BufferChain{serialize_message(response)};
 }
 
 }  // namespace varve::meta

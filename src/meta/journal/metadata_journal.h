@@ -55,7 +55,7 @@ class MetadataJournal {
   Task<JournalContents> read_newest_journal();
   Task<Result<JournalDescription>> handle_describe(DescribeJournalRequest request);
   Task<Result<JournalEntries>> handle_read(ReadJournalRequest request);
-  Task<Result<RecoverResponse>> handle_recover(RecoverRequest request);
+  Task<Result<BufferChain>> handle_recover(rpc::RpcRequest request);
 
   const NodeId node_id_;
   const RecoveryCount recovery_count_;

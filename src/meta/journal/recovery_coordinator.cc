@@ -39,6 +39,7 @@ class RecoveryCoordinator {
 
   Task<Result<RecoverResponse>> recover_etcd() {
     co_await collect_journals(/*seal_count=*/{});
+    VARVE_CO_RETURN_IF_ERROR(check_requester());
     RecoverResponse plan = plan_recovery(request_, journals_);
     if (!request_.is_confirmed() || !plan.refusal().empty()) co_return plan;
     RecoveryCount known_count{};
@@ -68,6 +69,17 @@ class RecoveryCoordinator {
   }
 
  private:
+  // This node may have missed the revocation.
+  Status check_requester() const {
+    for (const auto& [id, journal] : journals_) {
+      if (std::ranges::count(journal.revoked_names(), services_.requester_name) == 0) continue;
+      return make_error(StatusCode::kUnauthenticated,
+                        "the credential of name={} is revoked, according to node {}",
+                        services_.requester_name, id);
+    }
+    return {};
+  }
+
   // Asks the nodes of the configuration, and those that any response lists.
   Task<> collect_journals(RecoveryCount seal_count) {
     journals_.clear();

@@ -19,6 +19,7 @@ struct RecoveryServices {
   MetaStore& record_store;  // See recovery_record.h.
   RecoveredStoreFactory create_recovered_store;
   AttachmentRevoker revoke_attachments = {};
+  std::string requester_name = {};  // Of its credential. Empty in a plaintext cluster.
 };
 
 // Describes the nodes' journals. If request.is_confirmed and they permit it, it then reserves a

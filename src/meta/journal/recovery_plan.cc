@@ -69,6 +69,7 @@ RecoverResponse plan_recovery(const RecoverRequest& request, const JournalsByNod
     if (const auto response = journals.find(NodeId{id}); response != journals.end()) {
       journal = response->second;
       journal.clear_nodes();
+      journal.clear_revoked_names();
     } else {
       journal.set_node_id(id);
       journal.set_loss("it does not respond");
