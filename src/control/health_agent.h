@@ -19,6 +19,11 @@ class HealthAgent {
               const std::vector<health::Device>& devices,
               std::vector<health::ExcludedDevice> excluded_devices, LoopProbe probe_loop);
 
+  // The log could not be opened, although its device has passed the probes. It then counts as
+  // excluded.
+  void exclude_log(health::ExcludedDevice device) {
+    excluded_devices_.push_back(std::move(device));
+  }
   // Describes what is slow, stalled, failed or left out on this node.
   std::vector<std::string> list_faults() const;
   bool are_devices_working() const;  // Of those in use.
@@ -44,7 +49,7 @@ class HealthAgent {
 
   meta::NodeContext context_;
   health::DeviceMonitor devices_;
-  const std::vector<health::ExcludedDevice> excluded_devices_;
+  std::vector<health::ExcludedDevice> excluded_devices_;
   LoopProbe probe_loop_;
   health::ServiceSet blocked_services_;  // Of this node, in the last verdict.
   // The median latency of the cluster's devices, by each directory of this node that is slow.

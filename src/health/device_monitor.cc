@@ -17,13 +17,14 @@ void record_error(DeviceReport& report, const Status& status) {
   report.set_error(std::string(status.message()));
 }
 
-// If neither file opens, the error is that of probe_file_name.
+// If neither file opens, the error is that of probe_file_name, unless the device is full.
 Task<Result<std::unique_ptr<File>>> open_probe_file(FileSystem& file_system,
                                                     std::string directory) {
   auto file = co_await file_system.open_file(directory + "/" + probe_file_name, OpenMode::create);
   if (file.ok() || absl::IsResourceExhausted(file.status())) co_return file;
   auto fallback_file =
       co_await file_system.open_file(directory + "/" + fallback_probe_file_name, OpenMode::create);
+  if (absl::IsResourceExhausted(fallback_file.status())) co_return fallback_file;
   if (!fallback_file.ok()) co_return file;
   spdlog::warn("event=probe_file_unusable error=\"{}\"", file.status());
   co_return fallback_file;

@@ -126,7 +126,7 @@ Status probe_data_directory(const Path& directory) {
     if (has_other_corrupt_inode(directory)) return status;
     path = directory / health::fallback_probe_file_name;
     descriptor = open_probe_file(path);
-    if (descriptor < 0) return status;
+    if (descriptor < 0 && errno != ENOSPC && errno != EDQUOT) return status;
   }
   const FileDescriptor file(descriptor);
   if (file.is_valid() && ::write(file.get_number(), "", 1) == 1) {

@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
+#include "base/safety_rule.h"
 #include "control/admin_conversions.h"
 #include "control/cluster_settings.h"
 #include "control/control_methods.h"
@@ -23,6 +24,8 @@ constexpr Duration membership_retry_delay = 100ms;
 // A device has recovered once it has passed its probes for this long.
 constexpr Duration device_recovery_period = 5s;
 constexpr Duration excluded_device_probe_interval = 1s;
+// Each attempt reads the whole log.
+constexpr Duration max_log_open_interval = 15s;
 constexpr Duration log_stop_timeout = 1s;
 constexpr std::string_view clock_phase = "waiting for the clocks";
 // This many loops fetch blocks as fast as one sends them to its clients.
@@ -305,12 +308,7 @@ Task<Status> Node::start_log_role() {
   const meta::NodeContext context = co_await open_loop(*log_loop_);
   rpc::RpcServer& server = log_loop_->get_rpc_server();
   const std::string address = options_.get_listening_address(options_.record.log_address());
-  if (options_.is_log_excluded()) {
-    log::LogNode::refuse_requests(
-        server, make_error(StatusCode::kUnavailable, "node {} runs without the device of its log",
-                           get_id()));
-    co_return co_await start_listener(server, address);
-  }
+  if (options_.is_log_excluded()) co_return co_await serve_without_log();
   log::LogNodeOptions options = options_.log;
   // The store yields to the log only on a device that they share.
   if (std::ranges::none_of(options_.devices, [](const auto& device) {
@@ -320,8 +318,16 @@ Task<Status> Node::start_log_role() {
       last_append_time_.store(time, std::memory_order_relaxed);
     };
   }
-  VARVE_CO_ASSIGN_OR_RETURN(log_node_,
-                            co_await log::LogNode::open(context, server, std::move(options)));
+  auto log_node = co_await log::LogNode::open(context, server, std::move(options));
+  // After an exit for this I/O error, each restart would reset the node's time toward lost_after.
+  if (absl::IsInternal(log_node.status()) && is_rule_enforced("node.unopened_log_becomes_lost")) {
+    co_await control_loop_.call([this, error = log_node.status()]() -> Task<bool> {
+      control_loop_.get_tasks().spawn(fail_after(watch_unopened_log(error)));
+      co_return true;
+    });
+    co_return co_await serve_without_log();
+  }
+  VARVE_CO_ASSIGN_OR_RETURN(log_node_, std::move(log_node));
   // The received handover has been passed on, and stays true only if this process accepts no batch.
   if (is_log_stopped_) log_node_->stop_for_restart();
   const WallTime timestamp = log_node_->get_latest_scanned_timestamp();
@@ -330,6 +336,33 @@ Task<Status> Node::start_log_role() {
     co_return Status();
   }));
   co_return co_await start_listener(server, address);
+}
+
+Task<Status> Node::serve_without_log() {
+  rpc::RpcServer& server = log_loop_->get_rpc_server();
+  log::LogNode::refuse_requests(
+      server,
+      make_error(StatusCode::kUnavailable, "node {} runs without the device of its log", get_id()));
+  return start_listener(server, options_.get_listening_address(options_.record.log_address()));
+}
+
+Task<Status> Node::watch_unopened_log(Status error) {
+  const std::string fault = fmt::format("its log cannot be opened: {}", error);
+  spdlog::error("event=log_excluded error=\"{}\"", fault);
+  health_agent_->exclude_log({{.directory = options_.log.directory, .has_log = true}, fault});
+  // No request reaches this server, so the log only shows that the next process can open it.
+  const auto try_open_log = [this]() -> Task<Status> {
+    rpc::RpcServer server(log_loop_->get_runtime(), nullptr);
+    co_return get_status(co_await log::LogNode::open(
+        log_loop_->create_context(get_id(), *clock_, health_, seal_token_), server, options_.log));
+  };
+  for (Duration delay = excluded_device_probe_interval; absl::IsInternal(error);
+       delay = std::min(2 * delay, max_log_open_interval)) {
+    co_await sleep_for(delay);
+    error = co_await log_loop_->call(try_open_log);
+  }
+  has_log_device_returned_ = true;
+  co_return absl::AbortedError("the device of the log works again");
 }
 
 Task<Status> Node::watch_excluded_log_device() {

@@ -53,6 +53,9 @@ class Node {
   // Ends the node with the error of task.
   Task<> fail_after(Task<Status> task);
   Task<Status> start_log_role();
+  Task<Status> serve_without_log();
+  // Reports the fault, and returns kAborted once the log opens.
+  Task<Status> watch_unopened_log(Status error);
   // Returns kAborted once that device works again.
   Task<Status> watch_excluded_log_device();
   Task<Status> start_store_role();
@@ -107,7 +110,7 @@ class Node {
   std::deque<NodeLoop> upload_loops_;
   std::deque<NodeLoop> server_loops_;
 
-  std::unique_ptr<log::LogNode> log_node_;  // Null if NodeOptions::is_log_excluded.
+  std::unique_ptr<log::LogNode> log_node_;  // Null if it is excluded, or has failed to open.
   std::unique_ptr<store::StoreNode> store_node_;
   std::optional<store::PlacementView> collection_placement_;
   std::optional<store::StorePeers> collection_peers_;
