@@ -52,7 +52,7 @@ std::optional<NodeId> find_unverified_restart(const ClusterObservation& observat
   return std::nullopt;
 }
 
-// Returns kUnavailable if a takeover or a fold may yet permit the removal.
+// Returns kUnavailable if a takeover, a fold or another read of etcd may yet permit the removal.
 Status evaluate_removal(const ClusterObservation& observation, NodeId id, bool is_forced) {
   const auto node = observation.nodes.find(id);
   const bool is_running = observation.reports.contains(id);
@@ -61,7 +61,7 @@ Status evaluate_removal(const ClusterObservation& observation, NodeId id, bool i
   }
   for (const Status& status : {observation.store.status(), observation.log.status()}) {
     if (status.ok()) continue;
-    return make_error(StatusCode::kFailedPrecondition,
+    return make_error(StatusCode::kUnavailable,
                       "cannot determine whether node {} holds the last copy of some data: {}", id,
                       status);
   }
@@ -121,9 +121,13 @@ Task<Status> check_removal(StatusCollector& status_collector, NodeId id, bool is
   Runtime& runtime = Runtime::get_current();
   const MonotonicTime deadline = runtime.get_monotonic_time() + max_fold_wait;
   while (true) {
-    VARVE_CO_ASSIGN_OR_RETURN(const ClusterObservation observation,
-                              co_await status_collector.observe_current_state());
-    const Status status = evaluate_removal(observation, id, is_forced);
+    const Result<ClusterObservation> observation =
+        co_await status_collector.observe_current_state();
+    if (!observation.ok() &&
+        (!is_transient_error(observation.status()) || runtime.get_monotonic_time() >= deadline))
+      co_return observation.status();
+    const Status status = observation.ok() ? evaluate_removal(*observation, id, is_forced)
+                                           : absl::UnavailableError(observation.status().message());
     if (!absl::IsUnavailable(status) || runtime.get_monotonic_time() >= deadline)
       co_return convert_to_refusal(status);
     co_await sleep_for(fold_poll_interval);

@@ -82,8 +82,12 @@ Task<Status> check_etcd_is_unused(Session& session, bool is_forced = false) {
   for (; session.runtime.get_monotonic_time() < deadline; co_await sleep_for(1s)) {
     const Result<meta::RecoverResponse> response =
         co_await request_recovery(session, {.is_forced = is_forced});
-    // The nodes need not run yet.
-    if (is_transient_error(response.status())) break;
+    if (is_transient_error(response.status())) {
+      // The nodes need not run yet. But the exit of one says nothing about etcd.
+      rpc::RpcClient rpc(session.runtime, session.tls, {.cluster_id = session.config.cluster_id});
+      if ((co_await select_coordinator(session, rpc)).ok()) continue;
+      break;
+    }
     VARVE_CO_RETURN_IF_ERROR(response);
     if (response->is_etcd_in_use()) co_return absl::FailedPreconditionError(response->refusal());
   }
