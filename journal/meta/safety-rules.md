@@ -23,6 +23,9 @@ The linked entry says what happens without the rule. A row without a rule contin
 | It suspends grants, tokens, expiry and collection until its confirmation. | `meta.forced_recovery_awaits_confirmation` | `sim`: `ForcedRecoverySuspendsCollectionUntilItIsConfirmed` | [forced-recovery](decisions/forced-recovery.md) |
 | | `meta.empty_node_counts_as_missing` | `meta`: `EmptyNodeCountsAsMissing` | [metadata-journal](decisions/metadata-journal.md) |
 | | `meta.recovery_takes_newest_journal` | `meta`: `RecoveryTakesTheNewestJournal` | [metadata-journal](decisions/metadata-journal.md) |
+| | `meta.journal_records_its_position` | `meta`: `NodeThatHasLostItsLastFramesCountsAsMissing` | [recovery-undoes-confirmed-changes](bugs/recovery-undoes-confirmed-changes.md) |
+| A drain or a removal is confirmed only once it is journaled. | `control.departure_waits_for_journal` | `sim`: `RecoveryUndoesNoConfirmedDrainOrRemoval` | [recovery-undoes-confirmed-changes](bugs/recovery-undoes-confirmed-changes.md) |
+| A recovery revives no credential. | `control.recovery_keeps_revoked_names` | `control`: `NoRestartOrRecoveryRevivesAName` | [revocations-need-etcd](../security/bugs/revocations-need-etcd.md) |
 | A former etcd gets nothing journaled. | `meta.recovery_seals_holders` | `meta`: `FormerEtcdGetsNothingJournaled` | [metadata-journal](decisions/metadata-journal.md) |
 | | `meta.seal_outlives_process` | `meta`: `FormerEtcdGetsNothingJournaledAfterARestart` | [metadata-journal](decisions/metadata-journal.md) |
 | No node uses the keys of an incomplete recovery. | `meta.recovery_is_published_last` | `meta`: `NoNodeUsesTheKeysOfAnInterruptedRecovery` | [metadata-journal](decisions/metadata-journal.md) |

@@ -39,12 +39,11 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - The health does not report a gateway's pauses.
 - The status does not name undecodable stripes.
 - An empty store that an interrupted start of an older release gave an identity is refused as the third only after it has registered. A start that is admitted and then fails counts as one of the two until that node has run.
-- A device that passes the probe at a start but fails the log's writes lets each start of its node reset `lost_after`.
+- A device that passes the probe at a start but keeps the store from opening lets each start of its node reset `lost_after`.
 - A device that keeps reporting damage after three losses starts a check of references with each report.
 - An import of a file on tmpfs misses mapped writes that are all undone before it ends. Elsewhere it can miss a writer whose last page faults fall in one clock tick around its sync.
 - A TCP gateway that restarts in a new network namespace leaves the pins of its former readers.
 - A lost table of heads that no disk uses keeps the health `degraded` until its stream folds again or ends.
-- A corrupt `probe` on a device that is too full for `fallback_probe` still stops the start.
 - The import of a block device misses writes by other hosts, beneath the device, and on devices without statistics.
 - A revocation's notice is lost if the revoking node fails together with etcd, or cannot reach the server.
 - A clock correction that is shorter than the downtime of the last writes' log nodes leaves no evidence. Times stay refused if a period's process and its three witnesses all stop unverified, and for the disks that a frozen node wrote around its freeze.

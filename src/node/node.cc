@@ -3,7 +3,6 @@
 #include <fmt/ranges.h>
 #include <spdlog/spdlog.h>
 
-#include "base/safety_rule.h"
 #include "control/admin_conversions.h"
 #include "control/cluster_settings.h"
 #include "control/control_methods.h"
@@ -34,6 +33,11 @@ constexpr size_t max_sibling_count = 4;
 Task<Status> probe_started_loop(NodeLoop& loop, bool is_started) {
   if (!is_started) co_return absl::UnavailableError("the node is starting");
   co_return co_await loop.call([]() -> Task<Status> { co_return Status(); });
+}
+
+// A FileSystem reports a failed device as kInternal, and a denied access as kUnavailable.
+bool is_file_error(const Status& status) {
+  return absl::IsInternal(status) || absl::IsUnavailable(status);
 }
 
 admin::ClusterSettings make_settings(const control::ControlPlaneOptions& options) {
@@ -320,7 +324,7 @@ Task<Status> Node::start_log_role() {
   }
   auto log_node = co_await log::LogNode::open(context, server, std::move(options));
   // After an exit for this I/O error, each restart would reset the node's time toward lost_after.
-  if (absl::IsInternal(log_node.status()) && is_rule_enforced("node.unopened_log_becomes_lost")) {
+  if (is_file_error(log_node.status())) {
     co_await control_loop_.call([this, error = log_node.status()]() -> Task<bool> {
       control_loop_.get_tasks().spawn(fail_after(watch_unopened_log(error)));
       co_return true;
@@ -356,7 +360,7 @@ Task<Status> Node::watch_unopened_log(Status error) {
     co_return get_status(co_await log::LogNode::open(
         log_loop_->create_context(get_id(), *clock_, health_, seal_token_), server, options_.log));
   };
-  for (Duration delay = excluded_device_probe_interval; absl::IsInternal(error);
+  for (Duration delay = excluded_device_probe_interval; is_file_error(error);
        delay = std::min(2 * delay, max_log_open_interval)) {
     co_await sleep_for(delay);
     error = co_await log_loop_->call(try_open_log);

@@ -1,6 +1,7 @@
 """The lifecycle of a `cluster init` deployment: its start, renewal, and the return of a host."""
 
 import json
+import re
 import shutil
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
@@ -140,3 +141,28 @@ def test_concurrent_additions_give_no_id_twice(cluster):
     assert len(failures) < len(results) and all("is locked" in text for text in failures)
     config = tomllib.loads((cluster.directory / "cluster.toml").read_text())
     assert len(config["node"]) == NODE_COUNT + len(results) - len(failures)
+
+
+@pytest.mark.parametrize("specification, expected_error", [
+    ("store6,domain=rack-1\r", r"domain='rack-1\r'"), ("store6,domain=rack-1 ", "whitespace"),
+    ("store6,domain=rack-1\u00a0", "invisible"), ("store6,domain=Rack-1", "only in case"),
+    ("store6\r", "address="), ("\ufeffstore6", "address="), ("store6,data=/mnt/a\r", "data=")],
+    ids=ascii)
+def test_other_spelling_of_a_host_directory_or_domain_is_refused(specification, expected_error):
+    with SecuredCluster() as cluster:
+        result = cluster.run("cluster", "init", "--dir", cluster.directory, "--node",
+                             *map(cluster.describe_node, NUMBERS), specification, check=False)
+        assert result.returncode != 0 and expected_error in result.stderr
+        assert not cluster.directory.exists()
+
+
+def test_added_node_gets_the_settings_of_the_running_nodes(cluster):
+    for number in NUMBERS:
+        path = cluster.directory / f"nodes/{number}/cluster.toml"
+        path.write_text(re.sub("(?m)^retention = .*", 'retention = "30d"', path.read_text()))
+        cluster.start_etcd_member(number)
+        cluster.start_node(number)
+    cluster.wait_until_healthy()
+    assert "'retention'" in cluster.run("node", "add", cluster.describe_node(6)).stderr
+    config = tomllib.loads((cluster.directory / "nodes/6/cluster.toml").read_text())
+    assert config["retention"] == "30d"

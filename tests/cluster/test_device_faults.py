@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import fcntl
+import itertools
 import os
 import re
 import resource
@@ -390,6 +391,25 @@ def test_node_starts_with_a_corrupt_probe_file(cluster):
                                      log_path.read_text()), "the node had probed its device")
         assert "event=device_probe_failed" not in log_path.read_text()
         cluster.wait_until_healthy()
+
+
+@needs_mounts
+def test_node_starts_with_a_corrupt_probe_file_on_a_device_without_free_inodes(cluster):
+    with add_device(cluster, is_first=False) as device:
+        cluster.nodes[1].kill()
+        run_program("umount", device.mount_point)
+        run_program("debugfs", "-w", "-R", "set_inode_field /varve/probe block[0] 0",
+                    device.image_path)
+        device.mount()
+        with pytest.raises(OSError, match="No space left"):
+            for index in itertools.count():
+                (device.mount_point / f"filler-{index}").touch()
+        process = cluster.spawn("restarted", "node", "run", "--id", 1)
+        log_path = cluster.scratch_directory / "restarted.log"
+        wait_until(lambda: process.poll() or "event=node_starting" in log_path.read_text(),
+                   "the node exited or had selected its devices")
+        assert "event=device_excluded" not in log_path.read_text()
+        assert "event=node_starting" in log_path.read_text()
 
 
 @needs_mounts

@@ -42,3 +42,27 @@ def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monk
         cluster.nodes[1].kill()
         replace_node_setting(cluster, "data_directories", ["former"])
         assert "another process replaced" in read_start_error(cluster)
+
+
+def test_previous_release_changes_no_file_after_the_upgrade(monkeypatch):
+    def read_files():
+        return {path: path.stat().st_mtime_ns for path in cluster.nodes[1].directory.rglob("*")
+                if path.is_file() and path.name != "probe"}
+
+    with LocalCluster() as cluster:
+        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
+        cluster.start()
+        monkeypatch.undo()
+        for node_id in list(cluster.nodes):
+            cluster.nodes[node_id].kill()
+            cluster.start()
+        identity_path = cluster.nodes[1].directory / "identity"
+        wait_until(lambda: "version=2" in identity_path.read_text(), "the identity had version 2")
+        cluster.nodes[1].kill()
+        files = read_files()
+        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
+        assert "version=2" in read_start_error(cluster)
+        monkeypatch.undo()
+        assert read_files() == files
+        cluster.start()
+        cluster.wait_until_healthy()

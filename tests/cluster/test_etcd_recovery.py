@@ -141,6 +141,21 @@ def test_recovery_is_refused_for_an_etcd_that_stalls_briefly(cluster, arguments)
     assert "etcd needs no recovery" in (cluster.scratch_directory / "refused.log").read_text()
 
 
+def test_reset_is_refused_although_a_node_exits_during_the_check(cluster):
+    cluster.nodes[2].kill()
+    paused_nodes = [cluster.nodes[node_id] for node_id in (3, 4, 5)]
+    for node in paused_nodes:
+        node.pause()
+    process = cluster.spawn("refused", "cluster", "reset-etcd")
+    wait_until(lambda: "journal_unavailable" in (cluster.directory / "logs/node-1.log").read_text(),
+               "node 1 was waiting for the paused nodes")
+    cluster.nodes[1].kill()
+    for node in paused_nodes:
+        node.resume()
+    assert process.wait(TIMEOUT) == 1
+    assert "etcd needs no recovery" in (cluster.scratch_directory / "refused.log").read_text()
+
+
 def test_recovery_is_refused_for_a_working_etcd_and_without_three_nodes(cluster):
     members = cluster.get_status()["etcd_members"]
     for arguments in (["reset-etcd"], ["recover", "--yes"]):

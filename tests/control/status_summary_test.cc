@@ -60,6 +60,13 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
          seen.nodes[id].clear_log_address();
        },
        "degraded", "on nodes 2"},
+      {[&](auto& seen) { seen.reports[id].set_lacks_metadata_journal(true); }, "degraded",
+       "4 metadata journals"},
+      {[](auto& seen) {
+         for (const uint32_t number : {1, 2, 3})
+           seen.reports[NodeId{number}].set_lacks_metadata_journal(true);
+       },
+       "unavailable", "need 3 metadata journals"},
       {[](auto& seen) { seen.log->orphaned_stream_count = 1; }, "degraded", "former owners"},
       {[](auto& seen) { seen.lost_block_revision = meta::Revision{1}; }, "degraded",
        "await a check of references"},

@@ -5,6 +5,7 @@
 #include "meta/commit_batcher.h"
 #include "meta/watch_hub.h"
 #include "runtime/combinators.h"
+#include "support/seed_range.h"
 #include "support/simulated_cluster.h"
 #include "support/status_matchers.h"
 
@@ -49,6 +50,21 @@ TEST_F(TransactionsTest, MembershipFollowsEtcdThroughOutageAndSkipsMalformedReco
   EXPECT_EQ(membership.find_node(NodeId{7})->state(), NODE_STATE_DOWN);
 }
 
+TEST_F(TransactionsTest, MembershipStripsWhitespaceFromFailureDomains) {
+  uint32_t id = 0;
+  for (const char* domain : {"rack 1", "rack 1\r", " rack 1 "}) {
+    NodeRecord record;
+    record.set_id(++id);
+    record.set_failure_domain(domain);
+    etcd_.put(get_node_key(NodeId{id}), record.SerializeAsString());
+  }
+  Membership membership(*meta_);
+  ASSERT_OK(simulator_.run(membership.refresh()));
+  ASSERT_EQ(membership.get_nodes().size(), 3);
+  for (const auto& [node_id, node] : membership.get_nodes())
+    EXPECT_EQ(node.failure_domain(), "rack 1");
+}
+
 TEST_F(TransactionsTest, BatcherMergesIndependentTransactionsAndFailsOnlyConflictingOnes) {
   etcd_.put("epoch", "1");
   etcd_.put("key-5", "existing");
@@ -86,6 +102,36 @@ TEST_F(TransactionsTest, BatcherKeepsUncomparedMutationsWithinTheLimitsOfEtcd) {
   }
   for (const auto& result : simulator_.run(wait_for_all(std::move(commits)))) {
     EXPECT_TRUE(result.value().is_applied);
+  }
+}
+
+TEST_F(TransactionsTest, BatcherFailsOnlyTheTransactionsThatExceedTheLimitOfEtcdAlone) {
+  for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(10); ++seed) {
+    SCOPED_TRACE(fmt::format("seed={}", seed));
+    simulator::Simulator simulator(seed);
+    const auto meta = simulator.get_etcd().create_client(simulator.get_driver().get_host());
+    // An operator can lower the limit.
+    const size_t max_size = seed % 2 == 0 ? max_transaction_size : 20 * kibibyte;
+    size_t refusal_count = 0;
+    CommitBatcher batcher([&](Transaction transaction) -> Task<Result<CommitResult>> {
+      size_t size = 0;
+      for (const auto& mutation : transaction.mutations) size += mutation.value->size();
+      if (size <= max_size) co_return co_await meta->commit(std::move(transaction));
+      ++refusal_count;
+      co_return absl::InvalidArgumentError("request is too large");
+    });
+    std::vector<size_t> sizes;
+    std::vector<Task<Result<CommitResult>>> commits;
+    for (int index = 0; index < 300; ++index) {
+      sizes.push_back(simulator.get_random().draw_between(0, 40 * kibibyte));
+      Transaction transaction;
+      transaction.put(fmt::format("key-{}", index), Revision{}, std::string(sizes.back(), 'v'));
+      commits.push_back(batcher.commit(std::move(transaction)));
+    }
+    const auto results = simulator.run(wait_for_all(std::move(commits)));
+    for (size_t index = 0; index < sizes.size(); ++index)
+      ASSERT_EQ(results[index].ok() && results[index]->is_applied, sizes[index] <= max_size);
+    if (max_size == max_transaction_size) EXPECT_EQ(refusal_count, 0);
   }
 }
 

@@ -68,6 +68,15 @@ TEST(ClusterConfigTest, ReadsFilesSavedOnWindows) {
                             "cluster_id") == expected);
 }
 
+TEST(ClusterConfigTest, RefusesARevokedNameThatNoCredentialCanHave) {
+  ClusterConfig config = *parse_cluster_config(sample_text, file_path);
+  for (const char* name : {"vm1 ", "vm2, vm3", "clients/vm4", ""}) {
+    config.revoked_credentials = {"vm0", name};
+    EXPECT_THAT(parse_cluster_config(format_cluster_config(config), file_path).status().ToString(),
+                HasSubstr("'revoked_credentials'"));
+  }
+}
+
 TEST(ClusterConfigTest, NamesTheCauseOfEachError) {
   const std::array<const char*, 3> cases[] = {
       {"retention", "retension", "cluster.toml:4: unknown key 'retension'"},

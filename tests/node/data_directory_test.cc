@@ -20,6 +20,20 @@ TEST(DataDirectoryTest, BelongsToTheFirstNodeThatClaimsIt) {
   EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms::owner_all);
 }
 
+TEST(DataDirectoryTest, IdentityExcludesOlderReleasesAndANewerOneExcludesThis) {
+  const TemporaryDirectory directory;
+  const Path path = directory.get_path("data");
+  ASSERT_OK(claim_data_directory(path, "c1", NodeId{1}));
+  for (int repetition = 0; repetition < 2; ++repetition) ASSERT_OK(exclude_older_releases(path));
+  EXPECT_EQ(read_text_file(path / "identity"),
+            Result<std::string>("version=2 cluster_id=c1 node_id=1\n"));
+  EXPECT_OK(claim_data_directory(path, "c1", NodeId{1}));
+  EXPECT_FALSE(claim_data_directory(path, "c1", NodeId{2}).ok());
+  ASSERT_OK(write_private_file(path / "identity", "version=3 cluster_id=c1 node_id=1\n"));
+  EXPECT_THAT(claim_data_directory(path, "c1", NodeId{1}).status().ToString(),
+              testing::HasSubstr("install a newer release"));
+}
+
 TEST(DataDirectoryTest, UnreadableIdentityExcludesTheDeviceAndNamesTheRemedy) {
   const TemporaryDirectory directory;
   const Path path = directory.get_path("data");

@@ -2,6 +2,7 @@
 
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
+#include "support/known_failure.h"
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 
@@ -76,6 +77,33 @@ TEST(EtcdRecoveryTest, RunningClientLosesNothingWithEtcdAndTwoNodes) {
     cluster.restart_all_nodes();
     EXPECT_OK(cluster.check_blocks(*client, 41));
     EXPECT_OK(cluster.connect_to_disk("b"));
+  }
+}
+
+// Only nodes 1 and 2 can journal the change, and both are lost with etcd.
+TEST(EtcdRecoveryTest, RecoveryUndoesNoConfirmedDrainOrRemoval) {
+  for (const bool is_removal : {false, true}) {
+    expect_rule_is_necessary("control.departure_waits_for_journal", "undone", [&]() -> Status {
+      RecoveryCluster cluster(get_first_seed());
+      for (const size_t index : {2, 3, 4}) cluster.get_host(index).cut_power();
+      cluster.run_for(5s);
+      admin::Change change;
+      is_removal ? change.set_remove_node(5) : change.set_drain_node(5);
+      change.set_is_removal_forced(is_removal);
+      const Status status = cluster.run(cluster.apply_change(change), 5min);
+      cluster.get_etcd().lose_data();
+      for (const size_t index : {0, 1}) cluster.get_host(index).cut_power();
+      for (const size_t index : {2, 3, 4}) cluster.start_node_if_stopped(cluster.get_host(index));
+      cluster.run_for(5s);
+      VARVE_RETURN_IF_ERROR(cluster.run(cluster.recover_etcd(cluster.get_host(2))));
+      VARVE_ASSIGN_OR_RETURN(
+          const auto node, meta::parse_versioned<meta::NodeRecord>(
+                               cluster.get_etcd().get_store().get(meta::get_node_key(NodeId{5}))));
+      if (status.ok() && !node.value.is_removed() && !node.value.is_draining())
+        return absl::DataLossError("a confirmed change is undone");
+      EXPECT_THAT(status.ToString(), testing::HasSubstr("metadata journals"));
+      return {};
+    });
   }
 }
 
@@ -198,6 +226,28 @@ TEST(EtcdRecoveryTest, ForcedRecoveryFencesEveryClient) {
       VARVE_RETURN_IF_ERROR(accept_losses(cluster));
       VARVE_ASSIGN_OR_RETURN(const auto new_client, cluster.connect_to_disk("a"));
       VARVE_RETURN_IF_ERROR(cluster.check_blocks(*new_client, 1));
+    }
+    return {};
+  });
+}
+
+// The recovery has lost the write with sequence 2, and no remaining node has evidence of it.
+TEST(EtcdRecoveryTest, ForcedRecoveryReusesNoSequenceNumber) {
+  expect_known_failure("is used again", []() -> Status {
+    for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 20; ++seed) {
+      RecoveryCluster cluster(seed);
+      admin::Query query;
+      query.set_describe_disk("a");
+      const auto read_disk = [&] {
+        return cluster.run(cluster.get_admin().run_query(query), 2min).value().details();
+      };
+      const uint64_t disk_id = read_disk().disk().id();
+      VARVE_RETURN_IF_ERROR(force_stale_recovery(cluster).status());
+      VARVE_RETURN_IF_ERROR(accept_losses(cluster));
+      VARVE_ASSIGN_OR_RETURN(const auto client, cluster.connect_to_disk("a"));
+      VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 3));
+      if (read_disk().disk().id() == disk_id && read_disk().last_sequence() == 2)
+        return absl::DataLossError("sequence=2 is used again");
     }
     return {};
   });

@@ -132,6 +132,19 @@ class NodeRemovalTest : public testing::TestWithParam<store::BlockLayout>, publi
 
 using RemovalAfterRollbacksTest = testing::TestWithParam<store::BlockLayout>;
 
+TEST_P(NodeRemovalTest, RemovalOutlastsSlowReadsOfEtcd) {
+  const Duration end_time = cluster_.get_time() + 8s;
+  cluster_.get_etcd().set_commit_hook([&](const simulator::Host&,
+                                          const meta::Transaction& transaction) {
+    const bool is_delayed = cluster_.get_time() < end_time &&
+                            std::ranges::count(transaction.comparisons, store::partition_table_key,
+                                               &meta::Transaction::Comparison::key) > 0;
+    return is_delayed ? simulator::CommitFault::hold : simulator::CommitFault::none;
+  });
+  EXPECT_OK(remove_node(5));
+  cluster_.get_etcd().set_commit_hook({});
+}
+
 TEST_P(NodeRemovalTest, RemovalDuringTheRefillOfTwoNodesLosesNothing) {
   write_and_fold_disk();
   for (const size_t index : {0, 1}) {

@@ -27,8 +27,11 @@ Sealing every disk, as `accept-loss` does, would keep sequence numbers unique. I
 
 The first test expected every stale disk to open at an earlier write. But a log that continues after the dropped batches has a gap, and its disks wait for `accept-loss`, which works unchanged. Only a lost tail is silent.
 
+A later review asked again for unique sequence numbers. The lost changes can include the acquisition of any disk, and the missing nodes can have had every copy of its log, so no evidence selects fewer than all disks.
+Sealing all would make each a deleted disk, take it out of its group, and start its clone's history anew under the same name, where `web@5` then denotes another state for every disk instead of only after a lost tail.
+Skipping sequence numbers would break their gaplessness. Neither was built. `ForcedRecoveryReusesNoSequenceNumber` is expected to fail.
+
 ## What remains
 
 - Missing nodes that return together with the former etcd can continue as a second cluster. The command says to power them off.
-- A revoked credential that the recovery revives is not suspended, but its grants are.
 - The tests lose folds, takeovers and starts. None loses a change of the partition table or a sweep.

@@ -15,6 +15,7 @@ namespace {
 
 constexpr Duration node_timeout = 10s;
 constexpr Duration min_outage_duration = 15s;
+constexpr int max_probe_failure_count = 5;
 constexpr Duration recovery_timeout = 1h;
 constexpr Duration restart_timeout = 60s;
 
@@ -78,15 +79,17 @@ Task<Result<meta::RecoverResponse>> request_recovery(Session& session, RecoverAr
 
 // An election or a slow device can make a working etcd miss one probe.
 Task<Status> check_etcd_is_unused(Session& session, bool is_forced = false) {
-  const MonotonicTime deadline = session.runtime.get_monotonic_time() + min_outage_duration;
-  for (; session.runtime.get_monotonic_time() < deadline; co_await sleep_for(1s)) {
+  MonotonicTime deadline = session.runtime.get_monotonic_time() + min_outage_duration;
+  for (int failure_count = 0; session.runtime.get_monotonic_time() < deadline;
+       co_await sleep_for(1s)) {
     const Result<meta::RecoverResponse> response =
         co_await request_recovery(session, {.is_forced = is_forced});
-    if (is_transient_error(response.status())) {
+    if (is_transient_error(response.status()) && ++failure_count <= max_probe_failure_count) {
       // The nodes need not run yet. But the exit of one says nothing about etcd.
       rpc::RpcClient rpc(session.runtime, session.tls, {.cluster_id = session.config.cluster_id});
-      if ((co_await select_coordinator(session, rpc)).ok()) continue;
-      break;
+      if (!(co_await select_coordinator(session, rpc)).ok()) break;
+      deadline = session.runtime.get_monotonic_time() + min_outage_duration;
+      continue;
     }
     VARVE_CO_RETURN_IF_ERROR(response);
     if (response->is_etcd_in_use()) co_return absl::FailedPreconditionError(response->refusal());
@@ -147,7 +150,7 @@ std::string describe_possible_loss(const meta::RecoverResponse& response) {
       "{}{}. "
       "The missing nodes [{}] may have had later changes. These can be lost:\n"
       "- the last changes of disks, snapshots, projects and nodes;\n"
-      "- the last revocations of grants, tokens and credentials;\n"
+      "- the last revocations of grants and tokens;\n"
       "- the last acknowledged writes of any disk, whose sequence numbers are then used again.",
       source.node_id(), get_etcd_revision(source), get_etcd_revision(seen),
       seen.recovery_count() == source.recovery_count() ? "" : " after a later recovery",

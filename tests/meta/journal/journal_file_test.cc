@@ -83,7 +83,7 @@ TEST(JournalFileTest, FullDeviceAcceptsChanges) {
   });
 }
 
-TEST(JournalFileTest, BitFlipYieldsAnEarlierStateAndIsReportedUnlessInTheLastFrame) {
+TEST(JournalFileTest, BitFlipYieldsAnEarlierStateAndIsReported) {
   for (uint64_t seed = 1; seed <= 50; ++seed) {
     simulator::Simulator simulator(seed);
     simulator::SimulatedDisk& disk = simulator.get_driver().get_host().get_disk();
@@ -93,7 +93,7 @@ TEST(JournalFileTest, BitFlipYieldsAnEarlierStateAndIsReportedUnlessInTheLastFra
     ASSERT_TRUE(disk.flip_random_bit("keys-"));
     JournalContents contents = simulator.run(read_journal(disk, "/data"));
     const bool is_reported = !std::exchange(contents.damage, {}).ok();
-    EXPECT_OK(check_contents(contents, is_reported ? 0 : 9)) << "seed=" << seed;
+    EXPECT_OK(check_contents(contents, is_reported ? 0 : 10)) << "seed=" << seed;
   }
 }
 

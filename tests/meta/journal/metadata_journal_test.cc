@@ -314,6 +314,46 @@ TEST(MetadataJournalTest, NodeWithADamagedJournalCountsAsMissing) {
   }));
 }
 
+TEST(MetadataJournalTest, NodeThatHasLostItsLastFramesCountsAsMissing) {
+  expect_rule_is_necessary(
+      "meta.journal_records_its_position", lost_change_message, []() -> Status {
+        JournalCluster cluster;
+        cluster.block_streams({1, 2});
+        simulator::SimulatedDisk& disk = cluster.get_host(3).get_disk();
+        const simulator::SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+        VARVE_RETURN_IF_ERROR(cluster.put(1, "new", "value"));
+        cluster.kill_nodes({3, 4, 5});
+        cluster.get_etcd().lose_data();
+        simulator::SimulatedDisk::Snapshot damaged_state = disk.take_snapshot();
+        for (const std::string& path : disk.list_files("keys-"))
+          damaged_state.files.at(path) = snapshot.files.at(path);
+        disk.roll_back(damaged_state);
+        cluster.start_node(3);
+        cluster.run_for(1s);
+        if (cluster.recover().ok()) return cluster.check_key_exists("new");
+        cluster.start_node(4);
+        cluster.run_for(1s);
+        VARVE_RETURN_IF_ERROR(cluster.recover());
+        return cluster.check_key_exists("new");
+      });
+}
+
+TEST(MetadataJournalTest, HolderReportsUnwritableFilesUntilTheyWork) {
+  JournalCluster cluster;
+  const JournalHolder& holder = cluster.get_node(3).journal.get_holder();
+  EXPECT_TRUE(holder.can_acknowledge());
+  cluster.get_host(3).get_disk().get_options().write_error_probability = 1;
+  ASSERT_OK(cluster.put(1, "new", "value"));
+  // No request arrives in this time.
+  cluster.run_for(15min);
+  EXPECT_FALSE(holder.can_acknowledge());
+  EXPECT_FALSE(holder.get_write_error().ok());
+  cluster.get_host(3).get_disk().get_options().write_error_probability = 0;
+  cluster.run_for(5s);
+  EXPECT_TRUE(holder.can_acknowledge());
+  EXPECT_OK(holder.get_write_error());
+}
+
 TEST(MetadataJournalTest, DamagedJournalIsReplacedAtTheNextStart) {
   JournalCluster cluster;
   simulator::SimulatedDisk& disk = cluster.get_host(3).get_disk();
