@@ -26,10 +26,16 @@ Status make_unknown_node_error(NodeId id) {
 }
 
 // Node records are exempt from the wait for the metadata journal, and read_barrier_key is not.
-Task<Status> wait_until_journaled(meta::MetaStore& meta) {
-  if (!is_rule_enforced("control.departure_waits_for_journal")) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult current, co_await meta.get_current_snapshot({}));
-  co_return get_status(co_await meta.list(meta::read_barrier_key, current.revision));
+// Returns false after journal_timeout.
+Task<bool> wait_until_journaled(meta::MetaStore& meta) {
+  if (!is_rule_enforced("control.departure_waits_for_journal")) co_return true;
+  const auto read_barrier = [&]() -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult current,
+                              co_await meta.get_current_snapshot({}));
+    co_return get_status(co_await meta.list(meta::read_barrier_key, current.revision));
+  };
+  co_return (co_await run_with_timeout(journal_timeout, meta::retry_through_outage(read_barrier)))
+      .ok();
 }
 
 // While mutate runs, context.membership has every earlier drain and removal. Otherwise concurrent
@@ -51,10 +57,7 @@ Task<Status> update_node_serially(meta::NodeContext context, NodeId id, meta::Op
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await meta::run_transaction(context.meta, {.guard = guard}, update_node));
-  const auto wait_for_journal = [&] { return wait_until_journaled(context.meta); };
-  if ((co_await run_with_timeout(journal_timeout, meta::retry_through_outage(wait_for_journal)))
-          .ok())
-    co_return Status();
+  if (co_await wait_until_journaled(context.meta)) co_return Status();
   co_return make_error(StatusCode::kFailedPrecondition,
                        "the change of node {} is in effect, but too few nodes have it in their "
                        "metadata journals, so a recovery of etcd could undo it; start or add "
@@ -156,7 +159,12 @@ Task<Status> set_log_lost(meta::MetaStore& meta, NodeId id, bool is_lost) {
 Task<Status> set_node_draining(meta::NodeContext context, NodeId id, bool is_draining,
                                meta::OperationGuard guard) {
   // Only a removal has to take effect without the journal: it frees an address for a replacement.
-  VARVE_CO_RETURN_IF_ERROR(co_await wait_until_journaled(context.meta));
+  if (!co_await wait_until_journaled(context.meta)) {
+    co_return make_error(StatusCode::kFailedPrecondition,
+                         "node {} is unchanged, because too few nodes keep up with their metadata "
+                         "journals; start or add nodes first",
+                         id);
+  }
   co_return co_await update_node_serially(
       context, id, guard, [&](meta::NodeRecord& node) -> Task<Status> {
         if (node.is_removed()) co_return make_removed_node_error(id);

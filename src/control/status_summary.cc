@@ -166,11 +166,13 @@ class StatusBuilder {
     });
     if (usable_count == observation_.reports.size()) return;
     const size_t required_count = meta::get_required_copy_count(observation_.nodes.size());
+    // The journal is on the device of the log.
+    const bool is_reported_as_log_loss = std::cmp_less_equal(log_node_count_, usable_count);
     if (usable_count < required_count) {
       add_reason(Health::unavailable,
                  "changes of etcd need {} metadata journals, and {} are usable", required_count,
                  usable_count);
-    } else if (usable_count < required_count + 2) {
+    } else if (usable_count < required_count + 2 && !is_reported_as_log_loss) {
       add_reason(Health::degraded,
                  "{} metadata journals are usable, so losing two would stop folds and takeovers",
                  usable_count);

@@ -165,4 +165,4 @@ def test_added_node_gets_the_settings_of_the_running_nodes(cluster):
     cluster.wait_until_healthy()
     assert "'retention'" in cluster.run("node", "add", cluster.describe_node(6)).stderr
     config = tomllib.loads((cluster.directory / "nodes/6/cluster.toml").read_text())
-    assert config["retention"] == "30d"
+    assert config["retention"] == "720h"

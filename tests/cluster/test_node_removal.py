@@ -17,8 +17,13 @@ def test_third_unresponsive_node_is_removed_only_with_force(cluster):
         cluster.nodes[node_id].kill()
     wait_until(lambda: "pass --force" in cluster.run("node", "remove", 5, check=False).stderr,
                "the removal was refused for its last copies")
-    cluster.run("node", "remove", 5, "--force")
+    # Two nodes cannot journal the removal, so it takes effect, but is not confirmed.
+    result = cluster.run("node", "remove", 5, "--force", check=False)
+    assert result.returncode == 1 and "is in effect, but" in result.stderr
     assert cluster.get_status()["nodes"][4]["state"] == "lost"
+    cluster.spawn("node-3", "node", "run", "--id", 3)
+    wait_until(lambda: cluster.get_status()["nodes"][2]["state"] == "up", "node 3 was up")
+    cluster.run("node", "remove", 5, "--force")
 
 
 def test_status_reports_an_object_whose_third_holder_was_removed(start_cluster):

@@ -9,7 +9,7 @@ import pytest
 
 from local_cluster import MEBIBYTE, REPOSITORY, is_listening, run_program, wait_until
 from secured_cluster import SecuredCluster
-from test_revocation import METRICS_PORT_OFFSET, NUMBERS, fetch_page, is_closed
+from test_revocation import CONTROL_PORT_OFFSET, METRICS_PORT_OFFSET, NUMBERS, fetch_page, is_closed
 
 
 class RevokingCluster(SecuredCluster):
@@ -32,10 +32,13 @@ class RevokingCluster(SecuredCluster):
             address = self.get_node_address(node_id, port_offset)
             wait_until(lambda: not is_listening(address), f"address={address} was free")
 
-    def restart_node(self, node_id, revokes_name=False):
+    def restart_node(self, node_id, revokes_name=False, knows_peers=True):
         self.stop_node(node_id)
         path = self.copy_bundle("nodes", node_id) / "cluster.toml"
-        path.write_text('revoked_credentials = ["former"]\n' * revokes_name + path.read_text())
+        cluster_keys, *tables = path.read_text().split("[[node]]")
+        tables = tables if knows_peers else [tables[node_id - 1]]
+        path.write_text('revoked_credentials = ["former"]\n' * revokes_name
+                        + "[[node]]".join([cluster_keys, *tables]))
         self.processes[node_id] = self.spawn(f"node-{node_id}", "node", "run", "--cluster", path)
 
     def is_refused(self, node_id):
@@ -81,9 +84,12 @@ def test_nodes_that_start_without_etcd_refuse_a_revoked_administrator(cluster):
     for node_id in (2, 3, 4):
         cluster.restart_node(node_id)
         assert cluster.is_refused(node_id)
-    cluster.restart_node(5)
+    cluster.restart_node(5, knows_peers=False)
+    wait_until(lambda: all(is_listening(cluster.get_node_address(node_id, CONTROL_PORT_OFFSET))
+                           for node_id in (2, 3, 4, 5)), "the control ports were open")
     result = cluster.run("cluster", "recover", "--cluster", cluster.bundle, check=False)
-    assert result.returncode == 1 and "revoked" in result.stderr
+    assert result.returncode == 1 and "is revoked, according to node" in result.stderr
+    cluster.restart_node(5)
     wait_until(lambda: cluster.is_refused(5), "node 5 had learned the name from its peers")
 
 
