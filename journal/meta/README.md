@@ -38,13 +38,16 @@ Generated by `scripts/index-journal`.
 | [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bugs/foreign-etcd-member.md) | 2027-01-09 | fixed |
 | [One frozen node has the times of its freeze refused for all disks](bugs/frozen-node-refuses-times.md) | 2027-01-09 | fixed |
 | [A full transaction was not guarded](bugs/full-transaction-is-unguarded.md) | 2027-01-09 | fixed |
+| [The health was `ok` while two nodes could not write their metadata journals](bugs/health-ignores-failed-journals.md) | 2027-01-10 | fixed |
 | [`disk log --from-time` omitted writes after an ambiguous time](bugs/log-from-ambiguous-time-omits-writes.md) | 2027-01-09 | fixed |
+| [One tenant's labels gave other tenants `EIO`, and aborted a node](bugs/merged-transaction-exceeds-etcd-limit.md) | 2027-01-10 | fixed |
 | [Two wrong clocks set the cluster's time](bugs/minority-sets-cluster-time.md) | 2027-01-09 | fixed |
 | [One node's monotonic clock misdated its writes](bugs/monotonic-clock-misdates-writes.md) | 2027-01-09 | fixed |
 | [A node without progress stays on an older member of etcd](bugs/node-without-progress-stays-on-an-older-member.md) | 2027-01-10 | fixed |
 | [Nodes accept an etcd that was restored from an older snapshot](bugs/older-etcd-is-accepted.md) | 2027-01-10 | fixed |
 | [A plaintext cluster swept the store of another cluster](bugs/other-cluster-on-reused-host.md) | 2027-01-09 | fixed |
 | [History expired during an outage](bugs/outage-counts-as-uptime.md) | 2027-01-09 | fixed |
+| [A recovery undid a confirmed drain, and lost a disk after a damaged last frame](bugs/recovery-undoes-confirmed-changes.md) | 2027-01-10 | fixed |
 | [A restore to a repeated time included later writes](bugs/repeated-time-has-later-writes.md) | 2027-01-09 | fixed |
 | [A resize during a start on wrong clocks got the times of other disks refused](bugs/resize-on-wrong-clocks-refuses-other-disks.md) | 2027-01-09 | fixed |
 | [A restart during an unverified start refuses times although all clocks are right](bugs/restart-in-unverified-start-refuses-times.md) | 2027-01-09 | fixed |

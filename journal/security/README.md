@@ -27,6 +27,7 @@ Generated by `scripts/index-journal`.
 | [`client grant` accepted any client, had no bulk form, and listed dead grants](bugs/grant-commands.md) | 2027-01-10 | fixed |
 | [Peers without a credential could occupy all connections](bugs/handshakes-occupy-all-connections.md) | 2027-01-10 | fixed |
 | [A gateway could not list the exports of a credential with several hundred grants](bugs/listing-many-grants.md) | 2027-01-09 | fixed |
+| [A mistyped `revoked_credentials` revoked nothing, silently](bugs/mistyped-revocation-is-accepted.md) | 2027-01-10 | fixed |
 | [New disks yielded allowances without bound](bugs/new-disks-yield-allowances.md) | 2027-01-10 | fixed |
 | [A client can bind a name in the gateway's network namespace](bugs/proxy-socket-can-be-bound.md) | 2027-01-09 | fixed |
 | [A revoked client's relayed requests went on being applied](bugs/relayed-requests-outlast-revocation.md) | 2027-01-09 | fixed |
@@ -36,6 +37,7 @@ Generated by `scripts/index-journal`.
 | [A restored grant did not help a VM that once had two nodes](bugs/restored-grant-stays-refused.md) | 2027-01-09 | fixed |
 | [A revocation waited for a dead watch](bugs/revocation-misses-dead-watch.md) | 2027-01-09 | fixed |
 | [A revoked grant stayed effective on a node without etcd](bugs/revocation-without-etcd.md) | 2027-01-09 | fixed |
+| [A revoked administrator could force a recovery](bugs/revocations-need-etcd.md) | 2027-01-10 | fixed |
 | [After the revocation of a host, its etcd member could not be replaced](bugs/revoked-etcd-member-not-replaceable.md) | 2027-01-09 | fixed |
 | [A revoked grant returned](bugs/revoked-grant-returns.md) | 2027-01-09 | fixed |
 | [A revoked node kept its access to etcd](bugs/revoked-node-keeps-etcd-access.md) | 2027-01-09 | fixed |
@@ -44,3 +46,4 @@ Generated by `scripts/index-journal`.
 | [A TLS 1.2 connection never replaced its key](bugs/tls-1-2-key-limit.md) | 2027-01-10 | fixed |
 | [TLS 1.2 alerts took memory without bound, and RPC accepted TLS 1.2](bugs/tls-alert-queue.md) | 2027-01-09 | fixed |
 | [Over TLS, replies before a disconnect were lost](bugs/tls-disconnect-drops-replies.md) | 2027-01-09 | fixed |
+| [After a recovery, the documented undo of a revocation deleted nothing](bugs/undo-of-revocation-names-former-prefix.md) | 2027-01-10 | fixed |

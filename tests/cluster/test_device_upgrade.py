@@ -3,11 +3,13 @@
 import shutil
 
 import local_cluster
-from local_cluster import LocalCluster
+import pytest
+from local_cluster import LocalCluster, wait_until
 from nbd_client import read_export
 from test_device_faults import write_new_disk
 from test_node_start import read_start_error, replace_node_setting
-from releases import VERSION_2_COMMIT, get_release_binary, upgrade_node, wait_until_upgraded
+from releases import (VERSION_2_COMMIT, VERSION_3_COMMIT, get_release_binary, upgrade_node,
+                      use_release, wait_until_upgraded)
 
 
 def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monkeypatch):
@@ -44,25 +46,23 @@ def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monk
         assert "another process replaced" in read_start_error(cluster)
 
 
-def test_previous_release_changes_no_file_after_the_upgrade(monkeypatch):
+@pytest.mark.parametrize("commit", [VERSION_2_COMMIT, VERSION_3_COMMIT])
+def test_previous_release_changes_no_file_after_the_upgrade(commit):
     def read_files():
         return {path: path.stat().st_mtime_ns for path in cluster.nodes[1].directory.rglob("*")
                 if path.is_file() and path.name != "probe"}
 
     with LocalCluster() as cluster:
-        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
-        cluster.start()
-        monkeypatch.undo()
-        for node_id in list(cluster.nodes):
-            cluster.nodes[node_id].kill()
+        with use_release(commit):
             cluster.start()
+        for node_id in list(cluster.nodes):
+            upgrade_node(cluster, node_id)
         identity_path = cluster.nodes[1].directory / "identity"
         wait_until(lambda: "version=2" in identity_path.read_text(), "the identity had version 2")
         cluster.nodes[1].kill()
         files = read_files()
-        monkeypatch.setattr(local_cluster, "BINARY", PREVIOUS_BINARY)
-        assert "version=2" in read_start_error(cluster)
-        monkeypatch.undo()
+        with use_release(commit):
+            assert "version=2" in read_start_error(cluster)
         assert read_files() == files
         cluster.start()
         cluster.wait_until_healthy()
