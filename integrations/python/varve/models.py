@@ -180,7 +180,8 @@ class Burst(TypedDict, total=False):
     start_time: str
     first_sequence: int
     incompressible_bytes: int
-    restore_sequence: int
+    restore_sequence: int | None
+    no_restore_reason: str
 
 
 class Bucket(TypedDict, total=False):
@@ -254,7 +255,8 @@ class GroupBurst(TypedDict, total=False):
     disk: str
     start_time: str
     incompressible_bytes: int
-    restore_time: str
+    restore_time: str | None
+    no_restore_reason: str
 
 
 class GroupTimeline(TypedDict, total=False):

@@ -1,7 +1,7 @@
 #include "api/service/encryption_burst.h"
 
 #include <algorithm>
-#include <optional>
+#include <deque>
 
 #include "history/history_statistics.h"
 
@@ -13,116 +13,124 @@ constexpr int64_t max_burst_gap_ns = 1s / 1ns;
 constexpr uint64_t min_burst_bytes = 64 * kibibyte;
 constexpr double min_burst_fraction = 0.1;
 
-// A row of the chart can span hours, in which other writes would hide a burst.
+// All times with writes are read at this resolution, so the bursts do not depend on the range.
 constexpr int64_t scan_resolution_ns = 250ms / 1ns;
+// A first pass at this resolution, or a lower one, skips the times without writes.
+constexpr int64_t max_overview_resolution_ns = 2s / 1ns;
 constexpr int64_t max_scan_bucket_count = 2048;
 
 constexpr size_t max_zoomed_burst_count = 16;
-constexpr int64_t zoom_bucket_count = 64;
-constexpr int max_zoom_count = 10;
+constexpr int64_t zoom_bucket_count = 32;
+constexpr int max_zoom_count = 4;
 constexpr int64_t zoom_resolution_ns = 1ms / 1ns;
 
-struct BurstCandidate {
-  size_t first_bucket_index = 0;
-  Burst burst;
-};
-
 bool is_incompressible(const admin::TimelineBucket& bucket) {
-  return compute_compressibility(bucket) < history::max_burst_compressibility;
+  return bucket.written_bytes() > 0 &&
+         compute_compressibility(bucket) < history::max_burst_compressibility;
 }
 
 uint64_t get_incompressible_bytes(const admin::TimelineBucket& bucket) {
-  return is_incompressible(bucket) ? bucket.written_bytes() : 0;
+  return is_incompressible(bucket) ? bucket.written_bytes() : bucket.incompressible_bytes();
 }
 
-// Compressible writes, such as those of a log, hide no burst that is large enough by itself.
-uint64_t get_burst_bytes(const admin::TimelineBucket& bucket) {
-  if (is_incompressible(bucket)) return bucket.written_bytes();
-  return bucket.incompressible_bytes() >= min_burst_bytes ? bucket.incompressible_bytes() : 0;
-}
+struct BurstCandidate {
+  Burst burst;
+  int64_t first_bucket_end_time_ns = 0;  // The first write of burst precedes it.
+};
 
-// Returns the start of the suffix in which incompressible bytes most outweigh the others.
-std::optional<size_t> find_change_point(const Timeline& timeline) {
-  std::optional<size_t> best_index;
-  double best_excess = 0;
-  double excess = 0;
-  for (size_t index = timeline.size(); index-- > 0;) {
-    excess += 2.0 * get_incompressible_bytes(timeline[index]) - timeline[index].written_bytes();
-    if (excess <= best_excess) continue;
-    best_excess = excess;
-    best_index = index;
+// Groups buckets of at most scan_resolution_ns, which it gets in order, into bursts.
+class BurstCollector {
+ public:
+  void add_bucket(const admin::TimelineBucket& bucket) {
+    if (bucket.written_bytes() == 0) return;
+    while (!window_.empty() &&
+           bucket.start_time_ns() - window_.front().end_time_ns() >= scan_resolution_ns) {
+      window_.pop_front();
+    }
+    window_.push_back(bucket);
+    uint64_t window_bytes = 0;
+    for (const auto& element : window_) window_bytes += get_incompressible_bytes(element);
+    // Compressible writes, such as those of a log, hide no burst that is large enough by itself.
+    if (window_bytes < min_burst_bytes && !is_incompressible(bucket)) return;
+    for (size_t index = 0; index < window_.size(); ++index) {
+      if (window_[index].start_time_ns() >= collected_time_ns_) collect_bucket(index);
+    }
   }
-  return best_index;
-}
 
-// Returns the first bucket of the burst, from ever shorter timelines around timeline[bucket_index].
-Task<Result<admin::TimelineBucket>> find_burst_start(Timeline timeline, size_t bucket_index,
-                                                     TimelineReader read_timeline) {
-  for (int zoom_count = 0; zoom_count < max_zoom_count; ++zoom_count) {
-    // The bucket before the incompressible ones may hold the first writes of the burst.
-    size_t first_index = bucket_index;
-    while (first_index > 0 && get_incompressible_bytes(timeline[first_index - 1]) > 0)
-      --first_index;
-    bucket_index = first_index;
-    const admin::TimelineBucket& bucket = timeline[bucket_index];
-    if (bucket.end_time_ns() - bucket.start_time_ns() <= zoom_resolution_ns) break;
-    VARVE_CO_ASSIGN_OR_RETURN(
-        Timeline zoomed_timeline,
-        co_await read_timeline(timeline[bucket_index - (bucket_index > 0 ? 1 : 0)].start_time_ns(),
-                               bucket.end_time_ns() - 1, zoom_bucket_count));
-    const std::optional<size_t> change_index = find_change_point(zoomed_timeline);
-    if (!change_index) break;
-    timeline = std::move(zoomed_timeline);
-    bucket_index = *change_index;
+  std::vector<BurstCandidate> take_candidates() { return std::move(candidates_); }
+
+ private:
+  void collect_bucket(size_t window_index) {
+    const admin::TimelineBucket& bucket = window_[window_index];
+    if (get_incompressible_bytes(bucket) == 0) return;
+    if (candidates_.empty() || bucket.start_time_ns() - collected_time_ns_ > max_burst_gap_ns) {
+      // A node of cluster version 2 does not count the incompressible writes of a mixed bucket.
+      const admin::TimelineBucket& first = window_[window_index - (window_index > 0 ? 1 : 0)];
+      candidates_.push_back(
+          {{.start_time_ns = first.start_time_ns(), .first_sequence = first.first_sequence()},
+           bucket.end_time_ns()});
+    }
+    Burst& burst = candidates_.back().burst;
+    burst.end_time_ns = collected_time_ns_ = bucket.end_time_ns();
+    burst.incompressible_bytes += get_incompressible_bytes(bucket);
   }
-  co_return timeline[bucket_index];
-}
 
-// Replaces each bucket in which other writes could hide a burst by buckets of scan_resolution_ns.
-Task<Result<Timeline>> subdivide_buckets(Timeline timeline, TimelineReader read_timeline) {
-  const auto may_hide_burst = [](const admin::TimelineBucket& bucket) {
-    return !is_incompressible(bucket) && bucket.written_bytes() > 0 &&
-           bucket.end_time_ns() - bucket.start_time_ns() > 2 * scan_resolution_ns;
-  };
+  // The buckets that may have a write within scan_resolution_ns before one of the last bucket.
+  std::deque<admin::TimelineBucket> window_;
+  int64_t collected_time_ns_ = 0;  // The end of the last candidate.
+  std::vector<BurstCandidate> candidates_;
+};
+
+// Passes the buckets of [from_time_ns, end_time_ns) to collector.
+Task<Status> scan_interval(TimelineReader read_timeline, int64_t from_time_ns, int64_t end_time_ns,
+                           BurstCollector& collector) {
   constexpr int64_t max_query_duration_ns = scan_resolution_ns * max_scan_bucket_count;
-  Timeline subdivided;
-  for (auto first = timeline.begin(); first != timeline.end();) {
-    if (!may_hide_burst(*first)) {
-      subdivided.push_back(*first++);
-      continue;
-    }
-    const auto end = std::find_if_not(first, timeline.end(), may_hide_burst);
-    const int64_t end_time_ns = std::prev(end)->end_time_ns();
-    for (int64_t time_ns = first->start_time_ns(); time_ns < end_time_ns;
-         time_ns += max_query_duration_ns) {
-      const int64_t duration_ns = std::min(max_query_duration_ns, end_time_ns - time_ns);
-      VARVE_CO_ASSIGN_OR_RETURN(
-          const Timeline part,
-          co_await read_timeline(time_ns, time_ns + duration_ns - 1,
-                                 divide_rounding_up(duration_ns, scan_resolution_ns)));
-      subdivided.insert(subdivided.end(), part.begin(), part.end());
-    }
-    first = end;
+  for (int64_t time_ns = from_time_ns; time_ns < end_time_ns; time_ns += max_query_duration_ns) {
+    const int64_t duration_ns = std::min(max_query_duration_ns, end_time_ns - time_ns);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const Timeline timeline,
+        co_await read_timeline(time_ns, time_ns + duration_ns - 1,
+                               divide_rounding_up(duration_ns, scan_resolution_ns)));
+    for (const admin::TimelineBucket& bucket : timeline) collector.add_bucket(bucket);
   }
-  co_return subdivided;
+  co_return Status();
 }
 
-std::vector<BurstCandidate> group_incompressible_buckets(const Timeline& timeline) {
-  std::vector<BurstCandidate> candidates;
-  for (size_t index = 0; index < timeline.size(); ++index) {
-    const admin::TimelineBucket& bucket = timeline[index];
-    if (get_burst_bytes(bucket) == 0) continue;
-    if (candidates.empty() ||
-        bucket.start_time_ns() - candidates.back().burst.end_time_ns > max_burst_gap_ns) {
-      const admin::TimelineBucket& previous = timeline[index - (index > 0 ? 1 : 0)];
-      candidates.push_back({index,
-                            {.start_time_ns = previous.start_time_ns(),
-                             .first_sequence = previous.first_sequence()}});
-    }
-    candidates.back().burst.end_time_ns = bucket.end_time_ns();
-    candidates.back().burst.incompressible_bytes += get_burst_bytes(bucket);
+// Like scan_interval, but skips the times without writes.
+Task<Status> scan_written_intervals(TimelineReader read_timeline, int64_t from_time_ns,
+                                    int64_t end_time_ns, BurstCollector& collector) {
+  const int64_t bucket_count = std::clamp((end_time_ns - from_time_ns) / max_overview_resolution_ns,
+                                          int64_t{1}, max_scan_bucket_count);
+  VARVE_CO_ASSIGN_OR_RETURN(const Timeline overview,
+                            co_await read_timeline(from_time_ns, end_time_ns - 1, bucket_count));
+  const auto has_writes = [](const auto& bucket) { return bucket.written_bytes() > 0; };
+  for (auto first = std::ranges::find_if(overview, has_writes); first != overview.end();) {
+    const auto end = std::find_if_not(first, overview.end(), has_writes);
+    VARVE_CO_RETURN_IF_ERROR(co_await scan_interval(read_timeline, first->start_time_ns(),
+                                                    std::prev(end)->end_time_ns(), collector));
+    first = std::find_if(end, overview.end(), has_writes);
   }
-  return candidates;
+  co_return Status();
+}
+
+// Advances the start of candidate to its first incompressible write.
+Task<Status> find_burst_start(BurstCandidate& candidate, TimelineReader read_timeline) {
+  Burst& burst = candidate.burst;
+  int64_t end_time_ns = candidate.first_bucket_end_time_ns;
+  for (int zoom_count = 0; zoom_count < max_zoom_count; ++zoom_count) {
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const Timeline timeline,
+        co_await read_timeline(burst.start_time_ns, end_time_ns - 1, zoom_bucket_count));
+    auto first = std::ranges::find_if(timeline, get_incompressible_bytes);
+    if (first == timeline.end()) break;
+    end_time_ns = first->end_time_ns();
+    const bool is_exact = end_time_ns - first->start_time_ns() <= zoom_resolution_ns;
+    if (!is_exact && first != timeline.begin()) --first;  // As in collect_bucket.
+    burst.start_time_ns = first->start_time_ns();
+    burst.first_sequence = first->first_sequence();
+    if (is_exact) break;
+  }
+  co_return Status();
 }
 
 }  // namespace
@@ -132,35 +140,35 @@ double compute_compressibility(const admin::TimelineBucket& bucket) {
   return std::max(0.0, 1 - static_cast<double>(bucket.compressed_bytes()) / bucket.written_bytes());
 }
 
+bool Burst::may_continue_from(int64_t time_ns) const {
+  return start_time_ns - time_ns <= max_burst_gap_ns + 2 * scan_resolution_ns;
+}
+
 Task<Result<std::vector<Burst>>> find_bursts(Timeline overview, TimelineReader read_timeline) {
   std::vector<Burst> bursts;
   if (overview.empty()) co_return bursts;
   const int64_t from_time_ns = overview.front().start_time_ns();
-  const int64_t to_time_ns = overview.back().end_time_ns() - 1;
-  const int64_t bucket_count = std::clamp((to_time_ns - from_time_ns) / scan_resolution_ns,
-                                          zoom_bucket_count, max_scan_bucket_count);
-  VARVE_CO_ASSIGN_OR_RETURN(Timeline timeline,
-                            co_await read_timeline(from_time_ns, to_time_ns, bucket_count));
-  VARVE_CO_ASSIGN_OR_RETURN(timeline,
-                            co_await subdivide_buckets(std::move(timeline), read_timeline));
-  std::vector<BurstCandidate> candidates = group_incompressible_buckets(timeline);
+  BurstCollector collector;
+  VARVE_CO_RETURN_IF_ERROR(co_await scan_written_intervals(
+      read_timeline, from_time_ns - burst_lookback.count(), from_time_ns, collector));
+  VARVE_CO_RETURN_IF_ERROR(co_await scan_written_intervals(
+      read_timeline, from_time_ns, overview.back().end_time_ns(), collector));
+  std::vector<BurstCandidate> candidates = collector.take_candidates();
+  std::erase_if(candidates, [&](const BurstCandidate& candidate) {
+    return candidate.burst.end_time_ns <= from_time_ns;
+  });
   std::ranges::sort(candidates, std::greater(), [](const BurstCandidate& candidate) {
     return candidate.burst.incompressible_bytes;
   });
-  for (auto& [first_bucket_index, burst] : candidates) {
-    if (burst.incompressible_bytes < min_burst_bytes &&
-        burst.incompressible_bytes <
-            min_burst_fraction * candidates[0].burst.incompressible_bytes) {
+  for (BurstCandidate& candidate : candidates) {
+    const uint64_t byte_count = candidate.burst.incompressible_bytes;
+    if (byte_count < min_burst_bytes &&
+        byte_count < min_burst_fraction * candidates[0].burst.incompressible_bytes) {
       break;
     }
-    // Among compressible writes the change point could lie after the first write of the burst.
-    if (bursts.size() < max_zoomed_burst_count && is_incompressible(timeline[first_bucket_index])) {
-      VARVE_CO_ASSIGN_OR_RETURN(
-          const auto start, co_await find_burst_start(timeline, first_bucket_index, read_timeline));
-      burst.start_time_ns = start.start_time_ns();
-      burst.first_sequence = start.first_sequence();
-    }
-    bursts.push_back(burst);
+    if (bursts.size() < max_zoomed_burst_count)
+      VARVE_CO_RETURN_IF_ERROR(co_await find_burst_start(candidate, read_timeline));
+    bursts.push_back(candidate.burst);
   }
   std::ranges::sort(bursts, {}, &Burst::start_time_ns);
   co_return bursts;

@@ -215,16 +215,19 @@ v1::Timeline present_disk_timeline(const TimelineReport& report) {
     fill_bucket(report, bucket, result);
     if (bucket.entry_count() != 0) result.set_first_sequence(bucket.first_sequence());
     for (const Burst& burst : report.bursts) {
-      if (burst.start_time_ns < bucket.start_time_ns() ||
-          burst.start_time_ns >= bucket.end_time_ns()) {
-        continue;
-      }
+      // The first bucket also lists a burst that began before the range.
+      const int64_t time_ns = std::max(burst.start_time_ns, report.buckets.front().start_time_ns());
+      if (time_ns < bucket.start_time_ns() || time_ns >= bucket.end_time_ns()) continue;
       if (result.bursts().empty()) result.set_burst_start_sequence(burst.first_sequence);
       v1::Burst& entry = *result.add_bursts();
       entry.set_start_time(format_time_ns(burst.start_time_ns));
       entry.set_first_sequence(burst.first_sequence);
       entry.set_incompressible_bytes(burst.incompressible_bytes);
-      entry.set_restore_sequence(burst.restore_sequence);
+      if (burst.restore_sequence) {
+        entry.set_restore_sequence(*burst.restore_sequence);
+      } else {
+        entry.set_no_restore_reason(burst.no_restore_reason);
+      }
     }
   }
   return timeline;
@@ -239,7 +242,11 @@ v1::GroupTimeline present_group_timeline(const TimelineReport& report) {
     entry.set_disk(copy_local_name(burst.disk_name));
     entry.set_start_time(format_time_ns(burst.start_time_ns));
     entry.set_incompressible_bytes(burst.incompressible_bytes);
-    entry.set_restore_time(format_time_ns(burst.restore_time_ns));
+    if (burst.restore_time_ns) {
+      entry.set_restore_time(format_time_ns(*burst.restore_time_ns));
+    } else {
+      entry.set_no_restore_reason(burst.no_restore_reason);
+    }
   }
   return timeline;
 }

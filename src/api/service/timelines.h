@@ -15,10 +15,10 @@ struct TimelineReport {
   std::vector<Burst> bursts;  // By start_time_ns.
 };
 
-// Each burst has restore_sequence.
+// Each burst has restore_sequence or no_restore_reason.
 Task<Result<TimelineReport>> report_disk_timeline(QueryFunction run_query, admin::Range range,
                                                   uint32_t bucket_count);
-// range names a group. Each burst has disk_name and restore_time_ns.
+// range names a group. Each burst has disk_name, and restore_time_ns or no_restore_reason.
 Task<Result<TimelineReport>> report_group_timeline(QueryFunction run_query, admin::Range range,
                                                    uint32_t bucket_count);
 

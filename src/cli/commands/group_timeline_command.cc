@@ -49,10 +49,12 @@ void print_bursts(const std::string& name, const std::vector<api::Burst>& bursts
                               fmt::format("TO INSPECT THE STATE UP TO {} EARLIER",
                                           format_duration(api::guest_write_back_delay))}};
   for (const api::Burst& burst : bursts) {
+    const std::string advice =
+        burst.restore_time_ns ? fmt::format("varve group restore {0} --time {1} --as {0}-{2}", name,
+                                            format_time_ns(*burst.restore_time_ns), rows.size())
+                              : "none: " + burst.no_restore_reason;
     rows.push_back({format_time_ns(burst.start_time_ns), burst.disk_name,
-                    format_size(burst.incompressible_bytes),
-                    fmt::format("varve group restore {0} --time {1} --as {0}-{2}", name,
-                                format_time_ns(burst.restore_time_ns), rows.size())});
+                    format_size(burst.incompressible_bytes), advice});
   }
   print_table(rows);
 }

@@ -51,10 +51,13 @@ void print_bursts(const std::string& disk_name, const std::vector<Burst>& bursts
   std::vector<TableRow> rows{
       {"BURST", "SEQUENCE", "SIZE", fmt::format("TO INSPECT THE STATE {} EARLIER", delay)}};
   for (const Burst& burst : bursts) {
+    const std::string advice =
+        burst.restore_sequence
+            ? fmt::format("varve disk restore {0} --sequence {1} --as {2}-{1}", disk_name,
+                          *burst.restore_sequence, disk_name.substr(0, disk_name.find(':')))
+            : "none: " + burst.no_restore_reason;
     rows.push_back({format_short_time(burst.start_time_ns), fmt::to_string(burst.first_sequence),
-                    format_size(burst.incompressible_bytes),
-                    fmt::format("varve disk restore {0} --sequence {1} --as {2}-{1}", disk_name,
-                                burst.restore_sequence, disk_name.substr(0, disk_name.find(':')))});
+                    format_size(burst.incompressible_bytes), advice});
   }
   print_table(rows);
 }
