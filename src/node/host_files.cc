@@ -68,10 +68,14 @@ Status HostFile::sync() const {
 
 Result<std::string> read_text_file(const Path& path) {
   VARVE_ASSIGN_OR_RETURN(const HostFile file, HostFile::open(path, O_RDONLY));
+  return read_text(file.get_descriptor(), path);
+}
+
+Result<std::string> read_text(int descriptor, const Path& path) {
   std::string contents;
   // A pipe has no size.
   for (std::array<char, 4096> chunk; contents.size() <= max_text_file_size;) {
-    const ssize_t size = read(file.get_descriptor(), chunk.data(), chunk.size());
+    const ssize_t size = read(descriptor, chunk.data(), chunk.size());
     if (size < 0) return make_errno_error("read", path);
     if (size == 0) return contents;
     contents.append(chunk.data(), size);

@@ -43,6 +43,8 @@ class HostFile {
 
 // Refuses a file of more than 16 MiB.
 Result<std::string> read_text_file(const Path& path);
+// The same, from the current offset of descriptor. Errors name path.
+Result<std::string> read_text(int descriptor, const Path& path);
 // Replaces path atomically and durably, creating its directory if necessary.
 Status write_private_file(const Path& path, std::string_view contents);
 Status rename_durably(const Path& old_path, const Path& new_path);

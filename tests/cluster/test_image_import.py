@@ -110,6 +110,40 @@ def test_complete_image_is_exact_and_truncated_one_is_refused(cluster, tmp_path,
         assert "is truncated" in cluster.get_refusal(path, *options)
 
 
+@pytest.mark.parametrize("compression_type", ["zlib", "zstd"])
+def test_qcow2_need_not_fill_the_last_sector_of_a_compressed_cluster(cluster, tmp_path,
+                                                                     compression_type):
+    """Unlike `qemu-img convert`, qemu-io and QEMU's backup job do not pad the file."""
+    path, expected = tmp_path / "backup.qcow2", CONTENTS[:65536]
+    (tmp_path / "cluster").write_bytes(expected)
+    run_program("qemu-img", "create", "-f", "qcow2", "-o", f"compression_type={compression_type}",
+                path, len(expected))
+    run_program("qemu-io", "-c", "write -c -s cluster 0 64k", path, cwd=tmp_path)
+    size_bytes = path.stat().st_size
+    assert size_bytes % 512 != 0
+    cluster.check_import(path, expected=expected)
+    for missing_bytes in (1, 2, 3, 100):
+        os.truncate(path, size_bytes - missing_bytes)
+        assert "is truncated" in cluster.get_refusal(path)
+
+
+def test_qcow2_with_lazy_refcounts_of_a_killed_qemu_is_imported(cluster, tmp_path):
+    path = tmp_path / "dirty.qcow2"
+    run_program("qemu-img", "create", "-f", "qcow2", "-o", "lazy_refcounts=on", path, MEBIBYTE)
+    run_program("qemu-io", "-c", "write -P 5 0 1M", "-c", "sigraise 9", path, check=False)
+    assert '"dirty-flag": true' in run_program("qemu-img", "info", "--output=json", path).stdout
+    cluster.check_import(path, expected=b"\5" * MEBIBYTE)
+    os.truncate(path, path.stat().st_size - 4096)
+    assert "is truncated" in cluster.get_refusal(path)
+
+
+def test_vmdk_descriptor_may_have_a_byte_order_mark(cluster, tmp_path):
+    path = convert_image(tmp_path, "flat.vmdk", "-O vmdk -o subformat=monolithicFlat")
+    path.write_bytes(b"\xef\xbb\xbf" + path.read_bytes())
+    assert "--follow-references" in cluster.get_refusal(path)
+    cluster.check_import(path, "--follow-references")
+
+
 def test_vhd_keeps_the_sectors_beyond_its_last_cylinder(cluster, tmp_path):
     path = convert_image(tmp_path, "dynamic.vhd")
     rewrite_vhd_footers(path, 28, b"vbox")
@@ -148,6 +182,9 @@ def test_raw_disk_must_be_as_long_as_its_metadata_says(cluster, tmp_path, layout
     ("disk.raw.gz", "gzip -1 disk.raw"),
     ("disk.raw.xz", "xz -0 disk.raw"),
     ("disk.raw.zst", "zstd -q disk.raw"),
+    ("long.raw.zst", "zstd -q --long=31 <disk.raw >long.raw.zst"),
+    ("labelled.tar", "tar --label backup -cf labelled.tar disk.raw"),
+    ("v7.tar", "tar --format=v7 -cf v7.tar disk.raw"),
     ("cloud.img.bz2", "bzip2 cloud.img"),
     ("debian.tar.xz", "fallocate -d disk.raw && tar -I 'xz -0' -Scf debian.tar.xz disk.raw"),
     ("cloud.tgz", "tar -czf cloud.tgz vm.ovf ./cloud.img"),

@@ -14,6 +14,11 @@ namespace {
 Result<disk::LabelList> parse_labels(const std::string& text) {
   google::protobuf::Map<std::string, std::string> labels;
   for (const absl::string_view item : absl::StrSplit(text, ',', absl::SkipEmpty())) {
+    if (item.find('=') == absl::string_view::npos) {
+      return make_error(StatusCode::kInvalidArgument,
+                        "invalid label '{}': expected KEY=VALUE, with no comma in VALUE",
+                        std::string(item));
+    }
     const std::pair<std::string, std::string> parts = absl::StrSplit(item, absl::MaxSplits('=', 1));
     labels[parts.first] = parts.second;
   }

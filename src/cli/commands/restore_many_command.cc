@@ -1,5 +1,7 @@
 // `varve disk restore-many`: the restores of a list, as one operation.
 
+#include <unistd.h>
+
 #include <csignal>
 
 #include "cli/command.h"
@@ -40,8 +42,9 @@ Status report_failure(Session& session, const std::vector<Restore>& restores, St
 
 Task<Status> run_restore_many(Session& session, const RestoreManyArguments& arguments) {
   const std::string& path = arguments.list_path;
-  VARVE_CO_ASSIGN_OR_RETURN(const std::string text,
-                            node::read_text_file(path == "-" ? "/dev/stdin" : path));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::string text,
+      path == "-" ? node::read_text(STDIN_FILENO, "standard input") : node::read_text_file(path));
   VARVE_CO_ASSIGN_OR_RETURN(
       const std::vector<Restore> restores,
       parse_restore_list(text, path, arguments.allows_in_place, session.project_name));

@@ -1,6 +1,7 @@
 #include "cli/transfer/export_output.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <random>
@@ -21,11 +22,24 @@ class FileOutput final : public ExportOutput {
   Status commit(uint64_t size_bytes) override {
     if (ftruncate(file_->get_descriptor(), size_bytes) != 0)
       return node::make_errno_error("extend", path_);
+    VARVE_RETURN_IF_ERROR(copy_permissions());
     VARVE_RETURN_IF_ERROR(file_->sync());
     return node::rename_durably(partial_path_.get_path(), path_);
   }
 
  private:
+  // The file stays private if this process may not give it the owner of the one that it replaces.
+  Status copy_permissions() const {
+    const int descriptor = file_->get_descriptor();
+    struct stat former{};
+    if (stat(path_.c_str(), &former) != 0 ||
+        fchown(descriptor, former.st_uid, former.st_gid) != 0 ||
+        fchmod(descriptor, former.st_mode & ACCESSPERMS) == 0 || errno == EPERM) {
+      return {};
+    }
+    return node::make_errno_error("set the mode of", path_);
+  }
+
   node::Path path_;
   // Not the pid, which the processes of different containers or hosts share.
   TemporaryPath partial_path_{

@@ -30,7 +30,13 @@ const std::vector<FileFormat> formats{
      {{0, "QFI\xfb\0\0\0\2"sv}, {0, "QFI\xfb\0\0\0\3"sv}}},
     {"qcow", Kind::disk_image, {".qcow"}, {{0, "QFI\xfb\0\0\0\1"sv}}},
     {"qed", Kind::disk_image, {".qed"}, {{0, "QED\0"sv}}},
-    {"vmdk", Kind::disk_image, {".vmdk"}, {{0, "KDMV"}, {0, "COWD"}, {0, "# Disk DescriptorFile"}}},
+    {"vmdk",
+     Kind::disk_image,
+     {".vmdk"},
+     {{0, "KDMV"},
+      {0, "COWD"},
+      {0, "# Disk DescriptorFile"},
+      {0, "\xef\xbb\xbf# Disk DescriptorFile"}}},
     {"vdi", Kind::disk_image, {".vdi"}, {{64, "\x7f\x10\xda\xbe"}}},
     {"vhdx", Kind::disk_image, {".vhdx", ".avhdx"}, {{0, "vhdxfile"}}},
     {"vpc", Kind::disk_image, {".vhd", ".avhd", ".vpc"}, {{0, "conectix"}, {-512, "conectix"}}},
@@ -137,6 +143,17 @@ Status track_mapped_writes(ImageFile& image) {
   return {};
 }
 
+// The header of the v7 format, and that of a volume label, have a checksum but no magic number.
+Result<bool> has_tar_checksum(const ImageFile& image) {
+  constexpr size_t header_bytes = 512, checksum_offset = 148, checksum_bytes = 8;
+  VARVE_ASSIGN_OR_RETURN(std::string header, image.read_bytes(0, header_bytes));
+  const std::string field = header.substr(checksum_offset, checksum_bytes);
+  header.replace(checksum_offset, checksum_bytes, checksum_bytes, ' ');
+  uint64_t sum = 0;
+  for (const unsigned char byte : header) sum += byte;
+  return std::strtoull(field.c_str(), nullptr, 8) == sum;
+}
+
 Result<bool> has_signature(const ImageFile& image, const FileFormat& format) {
   for (const auto& [offset, expected_bytes] : format.signatures) {
     VARVE_ASSIGN_OR_RETURN(
@@ -144,7 +161,7 @@ Result<bool> has_signature(const ImageFile& image, const FileFormat& format) {
         image.read_bytes(offset + (offset < 0 ? image.size_bytes : 0), expected_bytes.size()));
     if (bytes == expected_bytes) return true;
   }
-  return false;
+  return format.name == "tar" ? has_tar_checksum(image) : false;
 }
 
 // A file can have two signatures, such as a fixed VHD of a disk that starts with a qcow2 header.

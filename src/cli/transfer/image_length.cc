@@ -2,6 +2,8 @@
 
 #include <boost/endian/conversion.hpp>
 
+#include "cli/transfer/compressed_cluster.h"
+
 namespace varve::cli {
 namespace {
 
@@ -61,19 +63,29 @@ struct QcowLayout {
     l1_bytes = 8 * load_integer<order::big, 4>(header, 36);
     const bool has_subclusters = header[7] == 3 && (header[79] & 0x10) != 0;
     if (has_subclusters) l2_entry_bytes = 16;
+    is_zstd = header[7] == 3 && (header[79] & 0x08) != 0;
   }
 
   // Returns zero unless l2_entry is that of a compressed cluster.
-  uint64_t get_compressed_end(uint64_t l2_entry) const {
+  Result<uint64_t> find_compressed_end(const ImageFile& image, uint64_t l2_entry) const {
     const uint64_t flag_index = is_version_1 ? 63 : 62;
     if ((l2_entry >> flag_index & 1) == 0) return 0;
     const uint64_t offset_limit = uint64_t{1} << ((is_version_1 ? 63 : 70) - cluster_bits);
     const uint64_t offset = l2_entry % offset_limit;
     const uint64_t length = l2_entry % (uint64_t{1} << flag_index) / offset_limit;
-    return is_version_1 ? offset + length : (offset / sector_bytes + length + 1) * sector_bytes;
+    if (is_version_1) return offset + length;
+    // qcow2 counts sectors, and the file need not fill the last one.
+    const uint64_t end = (offset / sector_bytes + length + 1) * sector_bytes;
+    if (end <= image.size_bytes || offset >= image.size_bytes) return end;
+    VARVE_ASSIGN_OR_RETURN(const std::string bytes,
+                           image.read_bytes(offset, image.size_bytes - offset));
+    return has_whole_compressed_cluster(bytes, is_zstd, uint64_t{1} << cluster_bits)
+               ? image.size_bytes
+               : end;
   }
 
   bool is_version_1;
+  bool is_zstd = false;
   uint64_t cluster_bits = 0;
   uint64_t l1_offset = 0;
   uint64_t l1_bytes = 0;
@@ -95,8 +107,12 @@ Result<uint64_t> read_qcow_size(const ImageFile& image) {
     if (l2_offset == 0) continue;
     end = std::max(end, l2_offset + layout.l2_bytes);
     VARVE_ASSIGN_OR_RETURN(const std::string l2, image.read_bytes(l2_offset, layout.l2_bytes));
-    for (size_t position = 0; position < l2.size(); position += layout.l2_entry_bytes)
-      end = std::max(end, layout.get_compressed_end(load_integer<order::big, 8>(l2, position)));
+    for (size_t position = 0; position < l2.size(); position += layout.l2_entry_bytes) {
+      VARVE_ASSIGN_OR_RETURN(
+          const uint64_t cluster_end,
+          layout.find_compressed_end(image, load_integer<order::big, 8>(l2, position)));
+      end = std::max(end, cluster_end);
+    }
   }
   return end;
 }

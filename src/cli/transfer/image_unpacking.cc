@@ -130,9 +130,12 @@ Result<ImageFile> unpack_image(const ImageFile& container, const FileFormat& for
   if (format.kind == Kind::archive) return extract_disk_member(container, format.name == "zip");
   Path name = container.name;
   name.replace_extension(absl::StartsWithIgnoreCase(name.extension().string(), ".t") ? ".tar" : "");
+  ProgramArguments decompressor{std::string(format.name), "-dc"};
+  // zstd otherwise refuses a window of more than 128 MiB.
+  if (format.name == "zstd") decompressor.emplace_back("--long=31");
   // bzip2 only warns if it takes a damaged stream, and all that follow it, for trailing garbage.
-  return save_program_output({std::string(format.name), "-dc"}, container, name,
-                             container.description, {.allows_warnings = false});
+  return save_program_output(decompressor, container, name, container.description,
+                             {.allows_warnings = false});
 }
 
 }  // namespace varve::cli

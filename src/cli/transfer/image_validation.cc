@@ -145,7 +145,14 @@ class QemuImageValidator {
     if (choice_.format.name == "vmdk") VARVE_RETURN_IF_ERROR(check_vmdk_descriptor(image_, info));
 
     constexpr int has_only_leaks = 3, format_has_no_check = 63;
-    VARVE_RETURN_IF_ERROR(run_qemu_img("check", {0, has_only_leaks, format_has_no_check}).status());
+    // Lazy reference counts are outdated after a crash of QEMU, and a read does not use them.
+    const bool has_outdated_counts = info.value("dirty-flag", false) &&
+                                     details.value("lazy-refcounts", false) &&
+                                     !details.value("corrupt", false);
+    if (!has_outdated_counts) {
+      VARVE_RETURN_IF_ERROR(
+          run_qemu_img("check", {0, has_only_leaks, format_has_no_check}).status());
+    }
     VARVE_RETURN_IF_ERROR(check_data_files(details));
     if (!info.contains("full-backing-filename")) return {};
     return validate_referenced_file(info["full-backing-filename"],
