@@ -33,12 +33,7 @@ void append_bucket(const history::TimelineBucket& bucket, admin::QueryResponse& 
   message.set_compressed_bytes(bucket.totals.compressed_bytes);
 }
 
-admin::QueryResponse convert_diff_page(history::DiffPage page, size_t max_extent_count,
-                                       admin::HistoryCursor cursor) {
-  if (page.extents.size() > max_extent_count) {
-    page.next_offset = page.extents[max_extent_count].offset;
-    page.extents.resize(max_extent_count);
-  }
+admin::QueryResponse convert_diff_page(const history::DiffPage& page, admin::HistoryCursor cursor) {
   admin::QueryResponse response;
   for (const history::ChangedExtent& extent : page.extents) {
     admin::Extent& message = *response.add_extents();
@@ -180,12 +175,26 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_diff_page(admin::ReadHist
 
 Task<Result<admin::QueryResponse>> HistoryReader::read_extents(size_t max_extent_count,
                                                                admin::HistoryCursor cursor) {
-  VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
-  VARVE_CO_ASSIGN_OR_RETURN(history::DiffPage page,
-                            co_await history::find_changed_extents(
-                                history_, head, SequenceNumber{cursor.first_sequence()},
-                                SequenceNumber{cursor.last_sequence()}, cursor.offset()));
-  co_return convert_diff_page(std::move(page), max_extent_count, std::move(cursor));
+  const auto compare = [&]() -> Task<Result<history::DiffPage>> {
+    VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head, co_await load_head(cursor));
+    co_return co_await history::find_changed_extents(
+        history_, head, SequenceNumber{cursor.first_sequence()},
+        SequenceNumber{cursor.last_sequence()}, cursor.offset());
+  };
+  co_return co_await read_cached_diff(cursor, max_extent_count, compare);
+}
+
+Task<Result<admin::QueryResponse>> HistoryReader::read_cached_diff(
+    admin::HistoryCursor cursor, size_t max_extent_count,
+    std::function<Task<Result<history::DiffPage>>()> compare) {
+  Runtime& runtime = Runtime::get_current();
+  auto page = diff_cache_.find_page(cursor, max_extent_count, runtime.get_monotonic_time());
+  if (!page) {
+    VARVE_CO_ASSIGN_OR_RETURN(history::DiffPage whole_page, co_await compare());
+    page = diff_cache_.add_page(cursor, std::move(whole_page), max_extent_count,
+                                runtime.get_monotonic_time());
+  }
+  co_return convert_diff_page(*page, std::move(cursor));
 }
 
 Task<Result<admin::QueryResponse>> HistoryReader::read_snapshot_diff(admin::Range range,
@@ -202,18 +211,19 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_snapshot_diff(admin::Rang
     range.set_name(disk::format_qualified_name(first.record.name(), first.record.id()));
     VARVE_CO_ASSIGN_OR_RETURN(const disk::ResolvedVersion last,
                               co_await resolve_point(range.last()));
-    Result<history::DiffPage> page =
-        co_await compare_versions(history_, first, last, align_down(offset, block_size));
-    const std::pair hashes(first.head_hash, last.head_hash);
-    if (absl::IsNotFound(page.status()) && std::exchange(failed_hashes, hashes) != hashes) continue;
-    VARVE_CO_RETURN_IF_ERROR(page.status());
     admin::HistoryCursor cursor;
     cursor.set_disk_name(range.name());
     cursor.set_first_sequence(get_value(first.sequence));
     cursor.set_last_sequence(get_value(last.sequence));
     if (first.snapshot) cursor.set_first_snapshot(first.snapshot->name);
     if (last.snapshot) cursor.set_last_snapshot(last.snapshot->name);
-    co_return convert_diff_page(*std::move(page), max_extent_count, std::move(cursor));
+    cursor.set_offset(align_down(offset, block_size));
+    Result<admin::QueryResponse> page = co_await read_cached_diff(cursor, max_extent_count, [&] {
+      return compare_versions(history_, first, last, cursor.offset());
+    });
+    const std::pair hashes(first.head_hash, last.head_hash);
+    if (!absl::IsNotFound(page.status()) || std::exchange(failed_hashes, hashes) == hashes)
+      co_return page;
   }
 }
 

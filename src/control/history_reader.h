@@ -1,6 +1,7 @@
 #pragma once
 
 #include "control/admin.pb.h"
+#include "control/diff_cache.h"
 #include "control/disk_admin_proxy.h"
 #include "history/disk_head.h"
 #include "history/history_context.h"
@@ -32,6 +33,10 @@ class HistoryReader {
                                                   admin::HistoryCursor cursor);
   Task<Result<admin::QueryResponse>> read_extents(size_t max_extent_count,
                                                   admin::HistoryCursor cursor);
+  // Returns the page at cursor. compare computes it unless an earlier page has.
+  Task<Result<admin::QueryResponse>> read_cached_diff(
+      admin::HistoryCursor cursor, size_t max_extent_count,
+      std::function<Task<Result<history::DiffPage>>()> compare);
   // One or both ends of range are snapshots.
   Task<Result<admin::QueryResponse>> read_snapshot_diff(admin::Range range, uint64_t offset,
                                                         size_t max_extent_count);
@@ -42,6 +47,7 @@ class HistoryReader {
   DiskAdminProxy disks_;
   history::HistoryContext& history_;
   size_t log_page_entry_count_;
+  DiffCache diff_cache_;
 };
 
 }  // namespace varve::control
