@@ -1,1 +1,1 @@
-varve_add_library(varve_disk_operations varve_gc varve_meta_journal)
+varve_add_library(varve_control_compat varve_disk_operations varve_gc varve_meta_journal)

@@ -3,7 +3,9 @@
 #include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fmt/ranges.h>
 
+#include "control/change_effects.h"
 #include "control/control_methods.h"
 #include "runtime/combinators.h"
 
@@ -35,26 +37,32 @@ Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Dur
                          "the node belongs to cluster_id={}, not to cluster_id={}",
                          hello.cluster_id(), options_.cluster_id);
   }
-  co_return Peer{std::move(address), hello.cluster_time_ns(), hello.lacks_etcd(),
-                 hello.etcd_refusal(), hello.is_down()};
+  const meta::ClusterVersion version{std::max(
+      {hello.supported_version(), hello.cluster_version(), get_value(meta::ClusterVersion::v2)})};
+  co_return Peer{std::move(address),   hello.cluster_time_ns(), hello.lacks_etcd(),
+                 hello.etcd_refusal(), hello.is_down(),         version};
 }
 
-Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
+Task<Result<AdminClient::Peer>> AdminClient::select_peer(RequiredRelease release) {
   const size_t address_count = options_.control_addresses.size();
   std::optional<Peer> selected_peer;
   std::optional<Peer> impaired_peer;
+  std::vector<std::string> outdated_addresses;
   Status error;
   Condition has_response;
   const auto try_address = [&](size_t address_index) -> Task<> {
     const std::string& address = options_.control_addresses[address_index];
     Result<Peer> peer =
         co_await send_hello(address, options_.connect_timeout, /*probes_etcd=*/true);
+    if (peer.ok()) peer->required_release = release;
     if (!peer.ok()) {
       // A refusal, or the phase of a node that is starting, says more than a failed connection.
       const bool is_starting = absl::StartsWith(peer.status().message(), "node ");
       if (error.ok() || !is_transient_error(peer.status()) ||
           (is_starting && is_transient_error(error)))
         error = peer.status();
+    } else if (peer->known_version < release.version) {
+      outdated_addresses.push_back(address);
     } else if (peer->lacks_etcd || peer->is_down) {
       if (!impaired_peer || !peer->lacks_etcd) impaired_peer = *std::move(peer);
     } else if (!selected_peer) {
@@ -76,6 +84,13 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer() {
   }
   if (selected_peer) co_return *std::move(selected_peer);
   if (impaired_peer) co_return *std::move(impaired_peer);
+  if (!outdated_addresses.empty()) {
+    std::ranges::sort(outdated_addresses);
+    co_return make_error(StatusCode::kUnimplemented,
+                         "a request with '{}' is not possible yet: it needs cluster version {}, so "
+                         "upgrade the nodes at {}",
+                         release.field_name, release.version, fmt::join(outdated_addresses, ", "));
+  }
   if (absl::IsPermissionDenied(error)) {
     co_return make_error(error.code(), "this command needs an administrator's credential: {}",
                          error);
@@ -128,7 +143,7 @@ Task<Result<Buffer>> AdminClient::call_with_failover(Peer& peer, rpc::Method met
     }
     co_await sleep_for(hello_hedge_delay * attempt_count);
     ++first_address_index_;
-    Result<Peer> next_peer = co_await select_peer();
+    Result<Peer> next_peer = co_await select_peer(peer.required_release);
     // The request has been sent, so no error of the selection may pass for its refusal.
     if (!next_peer.ok()) co_return absl::UnavailableError(next_peer.status().message());
     peer = *std::move(next_peer);
@@ -137,7 +152,7 @@ Task<Result<Buffer>> AdminClient::call_with_failover(Peer& peer, rpc::Method met
 }
 
 Task<Result<admin::QueryResponse>> AdminClient::run_query(admin::Query query) {
-  VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
+  VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer(find_required_release(query)));
   if (!peer.etcd_refusal.empty() && !query.has_get_status())
     co_return absl::UnavailableError(peer.etcd_refusal);
   query.set_nonce(runtime_.get_random());
@@ -148,20 +163,36 @@ Task<Result<admin::QueryResponse>> AdminClient::run_query(admin::Query query) {
 }
 
 Task<Result<admin::ChangeResponse>> AdminClient::apply_change(admin::Change change) {
+  return apply_change_issued_at(std::move(change), std::nullopt);
+}
+
+Task<Result<admin::ChangeResponse>> AdminClient::apply_change_issued_at(
+    admin::Change change, std::optional<int64_t> issued_at_ns) {
   for (int attempt_count = 1;; ++attempt_count) {
-    Result<admin::ChangeResponse> response = co_await prepare_and_apply_change(change);
+    Result<admin::ChangeResponse> response =
+        co_await prepare_and_apply_change(change, issued_at_ns);
     // This process or its node was paused between the two requests.
     const bool is_unconfirmed =
         response.status() == absl::CancelledError(unconfirmed_change_message);
-    if (!is_unconfirmed || attempt_count == max_attempt_count) co_return response;
+    // Another attempt would wait as long again for an unavailable part of the cluster.
+    const bool is_interrupted =
+        is_unapplied(response.status()) && absl::IsCancelled(response.status());
+    if (!(is_unconfirmed || is_interrupted) || attempt_count == max_attempt_count)
+      co_return response;
   }
 }
 
-Task<Result<admin::ChangeResponse>> AdminClient::prepare_and_apply_change(admin::Change change) {
-  VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer());
+Task<Result<int64_t>> AdminClient::read_cluster_time_ns() {
+  VARVE_CO_ASSIGN_OR_RETURN(const Peer peer, co_await select_peer());
+  co_return peer.cluster_time_ns;
+}
+
+Task<Result<admin::ChangeResponse>> AdminClient::prepare_and_apply_change(
+    admin::Change change, std::optional<int64_t> issued_at_ns) {
+  VARVE_CO_ASSIGN_OR_RETURN(Peer peer, co_await select_peer(find_required_release(change)));
   if (!peer.etcd_refusal.empty()) co_return absl::UnavailableError(peer.etcd_refusal);
   admin::ChangeRequest request;
-  request.mutable_id()->set_issued_at_ns(peer.cluster_time_ns);
+  request.mutable_id()->set_issued_at_ns(issued_at_ns.value_or(peer.cluster_time_ns));
   request.mutable_id()->set_nonce(runtime_.get_random());
   *request.mutable_change() = std::move(change);
   // Without the preparation, the request of a killed command could wait in a paused node, and

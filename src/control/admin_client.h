@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "control/admin.pb.h"
+#include "control/compat/request_fields.h"
 #include "rpc/rpc_client.h"
 #include "runtime/task_group.h"
 
@@ -34,6 +35,11 @@ class AdminClient {
   // Applies change at most once. kUnknown means that it may or may not have taken effect. Nothing
   // of it is applied after the return, unless the error names an id for settle_change.
   Task<Result<admin::ChangeResponse>> apply_change(admin::Change change);
+  // Like apply_change, but no node begins change once issued_at_ns, a cluster time, is older than
+  // ChangeJournalOptions::max_change_age.
+  Task<Result<admin::ChangeResponse>> apply_change_issued_at(admin::Change change,
+                                                             std::optional<int64_t> issued_at_ns);
+  Task<Result<int64_t>> read_cluster_time_ns();
   // Returns the outcome of the change with that id, once nothing of it can be applied any more. A
   // change that has not begun is cancelled.
   Task<Status> settle_change(std::string id_text);
@@ -52,6 +58,8 @@ class AdminClient {
     bool lacks_etcd = false;
     std::string etcd_refusal;
     bool is_down = false;
+    meta::ClusterVersion known_version{};   // The node's release supports at least this one.
+    RequiredRelease required_release = {};  // By the request for which it was selected.
   };
   struct Attempt {
     bool was_node_unresponsive = false;
@@ -59,9 +67,10 @@ class AdminClient {
   };
 
   // Prefers a node that reaches etcd.
-  Task<Result<Peer>> select_peer();
+  Task<Result<Peer>> select_peer(RequiredRelease release = {});
   Task<Result<Peer>> send_hello(std::string address, Duration timeout, bool probes_etcd);
-  Task<Result<admin::ChangeResponse>> prepare_and_apply_change(admin::Change change);
+  Task<Result<admin::ChangeResponse>> prepare_and_apply_change(admin::Change change,
+                                                               std::optional<int64_t> issued_at_ns);
   // Both replace peer with the node that they fail over to.
   Task<Result<admin::ChangeResponse>> send_change(Peer& peer, admin::ChangeRequest request);
   Task<Result<Buffer>> call_with_failover(Peer& peer, rpc::Method method, Buffer body);

@@ -5,6 +5,7 @@
 
 #include "base/safety_rule.h"
 #include "control/admin_conversions.h"
+#include "control/change_effects.h"
 #include "control/control_methods.h"
 #include "meta/transaction_limits.h"
 #include "meta/transaction_runner.h"
@@ -19,9 +20,18 @@ constexpr Duration abandonment_check_interval = 2s;
 constexpr Duration outage_check_interval = 1s;
 constexpr Duration commit_timeout = 10s;
 constexpr size_t max_concurrent_record_count = 64;
+// A record must fit one request of etcd, and every trim lists all records.
+constexpr size_t max_recorded_outcome_bytes = 256 * kibibyte;
 
 std::string get_audit_key(const admin::ChangeId& id) {
   return fmt::format("{}{:020}-{:016x}", audit_key_prefix, id.issued_at_ns(), id.nonce());
+}
+
+// Empty unless the change records its effect.
+std::string get_effect_key(const admin::AuditRecord& record) {
+  if (!record.records_effect()) return "";
+  return fmt::format("audit_effects/{:020}-{:016x}", record.id().issued_at_ns(),
+                     record.id().nonce());
 }
 
 Result<admin::ChangeResponse> get_recorded_outcome(const admin::AuditRecord& record) {
@@ -29,10 +39,31 @@ Result<admin::ChangeResponse> get_recorded_outcome(const admin::AuditRecord& rec
   return Status(static_cast<StatusCode>(record.status_code()), record.status_message());
 }
 
+void set_recorded_outcome(admin::AuditRecord& record,
+                          const Result<admin::ChangeResponse>& outcome) {
+  record.set_is_finished(true);
+  record.set_status_code(outcome.status().raw_code());
+  record.set_status_message(
+      std::string(outcome.status().message().substr(0, max_recorded_outcome_bytes)));
+  if (!outcome.ok()) return;
+  admin::ChangeResponse& response = *record.mutable_response() = *outcome;
+  // No other field grows with the cluster.
+  auto& disks = *response.mutable_recovered_disks();
+  while (!disks.empty() && response.ByteSizeLong() > max_recorded_outcome_bytes) {
+    disks.erase(disks.begin() + disks.size() / 2, disks.end());
+    response.set_affected_count(outcome->recovered_disks_size());
+  }
+}
+
 Task<Result<meta::CommitResult>> commit_record(meta::MetaStore& meta, admin::AuditRecord record,
-                                               meta::Revision expected_revision) {
+                                               meta::Revision expected_revision,
+                                               std::optional<meta::Revision> effect_revision = {}) {
   meta::Transaction transaction;
   transaction.put(get_audit_key(record.id()), expected_revision, record.SerializeAsString());
+  if (record.is_finished() && record.records_effect()) {
+    transaction.mutations.push_back({get_effect_key(record), std::nullopt});
+    if (effect_revision) transaction.require_revision(get_effect_key(record), *effect_revision);
+  }
   Result<meta::CommitResult> result = co_await run_with_timeout(
       commit_timeout, meta::commit_transaction(meta, {}, std::move(transaction)));
   if (result.ok()) co_return result;
@@ -43,7 +74,16 @@ Status make_expiry_error() {
   return absl::DeadlineExceededError("the request has expired, and this attempt did not apply it");
 }
 
+// For a change whose record may have been trimmed, and with it any effect that it had recorded.
+Status make_forgotten_outcome() {
+  return absl::UnknownError(
+      "the request has expired, and its record may have been trimmed; an earlier attempt may have "
+      "applied it, so check the result before repeating the command");
+}
+
 Status make_unknown_outcome(const admin::AuditRecord& record, std::string_view cause) {
+  // finish_record replaces this outcome.
+  if (record.records_effect()) return absl::UnknownError(std::string(cause));
   if (!record.operation_id().empty()) {
     return make_error(StatusCode::kUnknown,
                       "{}; the operation may continue: `varve operation show {}` has its outcome",
@@ -104,7 +144,7 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   if (!claim.is_applied) {
     VARVE_CO_ASSIGN_OR_RETURN(VersionedRecord existing, meta::parse_versioned<admin::AuditRecord>(
                                                             claim.current_values.front()));
-    if (!existing.exists()) co_return make_expiry_error();
+    if (!existing.exists()) co_return make_forgotten_outcome();
     revision = existing.revision;
     // Without this, a request that waited in a paused node would run again after its retry.
     if (is_rule_enforced("control.claim_change_once")) {
@@ -121,21 +161,21 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   } else if (age > options_.max_change_age &&
              age >= options_.min_record_age - options_.max_change_age) {
     // A record's age counts from its claim, which can precede issued_at_ns by max_change_age.
-    outcome = make_unknown_outcome(record,
-                                   "the request has expired, and its record may have been trimmed");
+    outcome = make_forgotten_outcome();
+    record.clear_records_effect();
   } else if (age <= options_.max_change_age) {
     std::optional<Result<admin::ChangeResponse>> result;
     std::optional<Status> etcd_error;
     Condition is_done;
     TaskGroup tasks;
-    tasks.spawn(store_result(apply({key, revision}), result, is_done));
+    tasks.spawn(store_result(apply({key, revision, get_effect_key(record)}), result, is_done));
     tasks.spawn(store_result(wait_for_loss_of_etcd(), etcd_error, is_done));
     while (!result && !etcd_error) co_await is_done.wait();
     // The command then moves to a node that can finish the record.
     if (!result) co_return *etcd_error;
     outcome = *std::move(result);
   }
-  if (absl::IsUnavailable(outcome.status()))
+  if (absl::IsUnavailable(outcome.status()) && !record.records_effect())
     outcome = make_unknown_outcome(record, std::string(outcome.status().message()));
   spdlog::info("event=audit peer={} change=\"{}\" result=\"{}\"", record.peer_name(),
                record.description(), outcome.status());
@@ -158,15 +198,25 @@ Task<Status> ChangeJournal::wait_for_loss_of_etcd() {
 
 Task<Result<ChangeJournal::VersionedRecord>> ChangeJournal::finish_record(
     VersionedRecord record, Result<admin::ChangeResponse> outcome) {
-  record.value.set_is_finished(true);
-  record.value.set_status_code(outcome.status().raw_code());
-  record.value.set_status_message(std::string(outcome.status().message()));
-  if (outcome.ok()) *record.value.mutable_response() = *outcome;
-  VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
-                            co_await commit_record(context_.meta, record.value, record.revision));
-  // Only a finished record is trimmed.
-  if (result.is_applied || !result.current_values.front().exists()) co_return record;
-  co_return meta::parse_versioned<admin::AuditRecord>(result.current_values.front());
+  // A change can fail after its transaction. The commit below makes the effect that it compares
+  // final, since it ends the guard.
+  const bool depends_on_effect = !outcome.ok() && record.value.records_effect();
+  for (meta::KeyValue effect;;) {
+    set_recorded_outcome(record.value,
+                         depends_on_effect ? resolve_outcome(outcome.status(), effect) : outcome);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        meta::CommitResult result,
+        co_await commit_record(context_.meta, record.value, record.revision,
+                               depends_on_effect ? std::optional(effect.revision) : std::nullopt));
+    if (result.is_applied) co_return record;
+    const meta::KeyValue& current = result.current_values.front();
+    // Only a finished record is trimmed.
+    if (!current.exists() && depends_on_effect) co_return make_forgotten_outcome();
+    if (!current.exists()) co_return record;
+    if (current.revision != record.revision)
+      co_return meta::parse_versioned<admin::AuditRecord>(current);
+    effect = std::move(result.current_values.at(1));
+  }
 }
 
 Task<bool> ChangeJournal::is_running_on_claimant(admin::AuditRecord record, bool spares_up_node) {

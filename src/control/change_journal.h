@@ -42,8 +42,8 @@ class ChangeJournal {
       : context_(context), options_(options) {}
 
   // record has id, description and peer_name. Returns the result of the first attempt with that id,
-  // which is kUnknown if that was interrupted. kUnavailable means that the change can still be
-  // applied, and that the call must be repeated.
+  // which is kUnknown if that was interrupted, unless it has records_effect. kUnavailable means
+  // that the change can still be applied, and that the call must be repeated.
   Task<Result<admin::ChangeResponse>> apply_once(admin::AuditRecord record, ApplyFunction apply,
                                                  meta::Revision prepared_revision = {});
   // Only records the change, and returns the prepared_revision for apply_once on any node. If the

@@ -1,7 +1,9 @@
 #include "control/control_plane.h"
 
 #include "control/backup_queries.h"
+#include "control/change_effects.h"
 #include "control/collection_queries.h"
+#include "control/compat/request_fields.h"
 #include "control/control_methods.h"
 #include "control/grants.h"
 #include "control/group_handlers.h"
@@ -106,12 +108,15 @@ Task<Result<BufferChain>> ControlPlane::handle_change(rpc::RpcRequest request) {
 
 Task<Result<admin::ChangeResponse>> ControlPlane::apply_change(admin::ChangeRequest message,
                                                                std::string peer_name) {
+  VARVE_CO_RETURN_IF_ERROR(check_fields_are_known(message));
   admin::AuditRecord record;
   *record.mutable_id() = message.id();
   record.set_description(describe_change(message.change()));
   record.set_operation_id(
       message.change().run_operation().operation_id().substr(0, max_description_length));
   record.set_peer_name(std::move(peer_name));
+  record.set_records_effect(context_.membership.has_version(meta::ClusterVersion::v4) &&
+                            records_effect(message.change()));
   const auto apply = [&](meta::OperationGuard guard) {
     return executor_.apply_change(message.change(), std::move(guard));
   };
@@ -123,6 +128,7 @@ Task<Result<admin::ChangeResponse>> ControlPlane::apply_change(admin::ChangeRequ
 }
 
 Task<Result<admin::QueryResponse>> ControlPlane::run_query(admin::Query query) {
+  VARVE_CO_RETURN_IF_ERROR(check_fields_are_known(query));
   switch (query.query_case()) {
     case admin::Query::kListDisks:
       co_return co_await inspector_.list_disk_page(query.list_disks());

@@ -88,6 +88,8 @@ Task<Status> change_image(meta::MetaStore& meta, admin::ChangeImage request,
                             co_await disk::find_live_disk(meta, request.name()));
   const std::string key = disk::get_disk_key(DiskId{found.value.id()});
   const auto change = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_first, co_await attempt.add_first_effect(guard, ""));
+    if (!is_first) co_return Status();
     VARVE_CO_ASSIGN_OR_RETURN(auto image, co_await attempt.read_message<disk::DiskRecord>(key));
     if (!image.exists() || image.value.is_deleted() || !image.value.is_image())
       co_return make_error(StatusCode::kNotFound, "no image is named '{}'", request.name());
@@ -101,7 +103,7 @@ Task<Status> change_image(meta::MetaStore& meta, admin::ChangeImage request,
     attempt.put_message(key, image.value);
     co_return Status();
   };
-  co_return get_status(co_await meta::run_transaction(meta, {.guard = std::move(guard)}, change));
+  co_return get_status(co_await meta::run_transaction(meta, {.guard = guard}, change));
 }
 
 Task<Result<admin::Project>> describe_project(meta::MetaStore& meta, std::string name) {

@@ -34,4 +34,15 @@ Task<Status> OperationGuard::check_is_current(MetaStore& meta) const {
   co_return check_revision(*this, values);
 }
 
+void OperationGuard::add_effect(Transaction& transaction, std::string effect) const {
+  if (!effect_key.empty()) transaction.mutations.push_back({effect_key, std::move(effect)});
+}
+
+Task<Result<bool>> OperationGuard::has_effect(MetaStore& meta) const {
+  if (effect_key.empty()) co_return false;
+  std::vector<std::string> keys{effect_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto values, co_await meta.get_current(std::move(keys)));
+  co_return values.front().exists();
+}
+
 }  // namespace varve::meta

@@ -15,9 +15,14 @@ struct OperationGuard {
   Status check_result(const CommitResult& result) const;
   // Returns kCancelled if the record has changed. It can change at any time afterwards.
   Task<Status> check_is_current(MetaStore& meta) const;
+  // For the transaction that applies the operation: it then stores effect under effect_key.
+  void add_effect(Transaction& transaction, std::string effect) const;
+  // Whether such a transaction has been applied.
+  Task<Result<bool>> has_effect(MetaStore& meta) const;
 
   std::string key;
   Revision revision{};
+  std::string effect_key = {};  // Empty unless the operation records its effect.
 };
 
 }  // namespace varve::meta

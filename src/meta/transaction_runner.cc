@@ -182,6 +182,16 @@ void Attempt::add_transaction(Transaction transaction) {
   for (Transaction::Mutation& mutation : transaction.mutations) add_mutation(std::move(mutation));
 }
 
+Task<Result<bool>> Attempt::add_first_effect(const OperationGuard& guard, std::string effect) {
+  if (guard.effect_key.empty()) co_return true;
+  if (may_be_repeated_) {
+    VARVE_CO_ASSIGN_OR_RETURN(const KeyValue earlier_effect, co_await read(guard.effect_key));
+    if (earlier_effect.exists()) co_return false;
+  }
+  put(guard.effect_key, std::move(effect));
+  co_return true;
+}
+
 void Attempt::add_comparison(Transaction::Comparison comparison) {
   const auto existing =
       std::ranges::find(transaction_.comparisons, comparison.key, &Transaction::Comparison::key);

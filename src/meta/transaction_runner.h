@@ -73,6 +73,10 @@ class Attempt {
   // Adds comparisons and mutations. The body must have read their revisions during this attempt.
   void add_transaction(Transaction transaction);
 
+  // Stores the effect of the operation of guard. Returns false instead if an earlier attempt has
+  // been applied; the body must then write nothing.
+  Task<Result<bool>> add_first_effect(const OperationGuard& guard, std::string effect);
+
   // True if etcd may have applied an earlier attempt, whose writes were replaced before its
   // response. A body that is not idempotent must then look for its own effect.
   bool may_be_repeated() const { return may_be_repeated_; }

@@ -605,6 +605,7 @@ Task<Result<admin::HelloResponse>> Node::handle_hello(bool probes_etcd) {
   response.set_is_down(record != nullptr && record->state() != meta::NODE_STATE_UP);
   response.set_cluster_id(options_.cluster_id);
   response.set_cluster_version(get_value(control_loop_.get_membership().get_cluster_version()));
+  response.set_supported_version(get_value(meta::supported_cluster_version));
   response.set_cluster_time_ns(control::get_time_ns(
       clock_->get_time(control_loop_.get_runtime().get_monotonic_time()).wall_time));
   co_return response;

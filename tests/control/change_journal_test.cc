@@ -1,5 +1,8 @@
 #include "control/change_journal.h"
 
+#include <gmock/gmock.h>
+#include <google/protobuf/unknown_field_set.h>
+
 #include "control/admin_client.h"
 #include "control/admin_conversions.h"
 #include "control/control_methods.h"
@@ -29,6 +32,8 @@ class JournalCluster : public SimulatedCluster {
   Result<admin::ChangeResponse> apply_change() { return run(client->apply_change({})); }
 
   bool supports_preparation = true;
+  std::set<NodeId> upgraded_ids;  // The other nodes respond like those of cluster version 2.
+  std::set<NodeId> applying_ids;
   uint64_t apply_count = 0;
   Duration apply_duration = 1s;
   Status apply_status;
@@ -51,6 +56,7 @@ class JournalCluster : public SimulatedCluster {
     trigger_fault(after_hello, node);
     admin::HelloResponse response;
     response.set_cluster_id("test");
+    if (upgraded_ids.contains(node.get_id())) response.set_supported_version(4);
     response.set_cluster_time_ns(get_time_ns(node.get_context().get_cluster_time().wall_time));
     co_return response;
   }
@@ -58,6 +64,7 @@ class JournalCluster : public SimulatedCluster {
   Task<Result<admin::ChangeResponse>> increment_counter(SimulatedNode& node) {
     admin::ChangeResponse response;
     response.set_last_sequence(++apply_count);
+    applying_ids.insert(node.get_id());
     trigger_fault(during_apply, node);
     co_await sleep_for(apply_duration);
     VARVE_CO_RETURN_IF_ERROR(apply_status);
@@ -204,6 +211,28 @@ TEST(ChangeJournalTest, CallerCannotChooseTheAuditTime) {
   }
 }
 
+TEST(ChangeJournalTest, ReturnsAResultThatExceedsARequestOfEtcd) {
+  JournalCluster cluster;
+  SimulatedNode& node = cluster.get_node(0);
+  ChangeJournal& journal = *cluster.journals[node.get_id()];
+  admin::AuditRecord record;
+  record.mutable_id()->set_issued_at_ns(
+      get_time_ns(node.get_context().get_cluster_time().wall_time));
+  const auto apply = [](const meta::OperationGuard&) -> Task<Result<admin::ChangeResponse>> {
+    admin::ChangeResponse response;
+    while (response.recovered_disks_size() < 24000)
+      response.add_recovered_disks()->set_clone_name(std::string(200, 'n'));
+    co_return response;
+  };
+  const auto response = cluster.run(node.call(journal.apply_once(record, apply)));
+  ASSERT_OK(response);
+  EXPECT_EQ(response->recovered_disks_size(), 24000);
+  const auto repeated_response = cluster.run(node.call(journal.apply_once(record, apply)));
+  ASSERT_OK(repeated_response);
+  EXPECT_EQ(repeated_response->affected_count(), 24000);
+  EXPECT_LT(repeated_response->ByteSizeLong(), mebibyte);
+}
+
 TEST(AdminClientTest, FailsWithoutAmbiguityWhenNoNodeResponds) {
   JournalCluster cluster;
   cluster.get_host(0).kill();
@@ -235,6 +264,33 @@ TEST(AdminClientTest, RefusesANodeOfAnotherCluster) {
       {.cluster_id = "other", .control_addresses = {cluster.get_node(0).get_address()}});
   EXPECT_EQ(cluster.run(client.apply_change({})).status().code(), StatusCode::kFailedPrecondition);
   EXPECT_EQ(cluster.apply_count, 0);
+}
+
+TEST(AdminClientTest, SendsAChangeOnlyToANodeThatKnowsAllItsFields) {
+  JournalCluster cluster;
+  admin::Change change;
+  change.mutable_create_disks()->add_disks()->set_name("a");
+  EXPECT_OK(cluster.run(cluster.client->apply_change(change)));
+  change.mutable_create_disks()->add_disks()->mutable_version()->mutable_point()->set_snapshot("s");
+  const Status refusal = cluster.run(cluster.client->apply_change(change)).status();
+  EXPECT_THAT(refusal.ToString(), testing::HasSubstr("'snapshot' is not possible yet"));
+  EXPECT_THAT(refusal.ToString(), testing::HasSubstr(cluster.get_node(2).get_address()));
+  EXPECT_EQ(cluster.apply_count, 1);
+
+  for (size_t index = 0; index < node_count; ++index) {
+    cluster.upgraded_ids = {cluster.get_node(index).get_id()};
+    cluster.applying_ids.clear();
+    EXPECT_OK(cluster.run(cluster.client->apply_change(change)));
+    EXPECT_EQ(cluster.applying_ids, cluster.upgraded_ids);
+  }
+}
+
+TEST(RequestFieldsTest, NodeRefusesAFieldOfALaterRelease) {
+  admin::Change change;
+  admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
+  EXPECT_OK(check_fields_are_known(change));
+  disk.GetReflection()->MutableUnknownFields(&disk)->AddVarint(9999, 1);
+  EXPECT_EQ(check_fields_are_known(change).code(), StatusCode::kUnimplemented);
 }
 
 }  // namespace

@@ -60,6 +60,14 @@ Task<Status> run_accept_loss(Session& session, const AcceptLossArguments& argume
       text += fmt::format("\n{} continues {}, which may have lost its latest writes",
                           disk.clone_name(), disk.sealed_name());
     }
+    // The response that another node repeats comes from the audit record.
+    if (std::cmp_greater(response.affected_count(), response.recovered_disks_size())) {
+      result["recovered_disk_count"] = response.affected_count();
+      text += fmt::format(
+          "\nThese are the first of {} clones; `varve disk list` shows the others, "
+          "whose names end with '{}'",
+          response.affected_count(), arguments.suffix);
+    }
   }
   print_result(session.is_json, result, text);
   co_return Status();

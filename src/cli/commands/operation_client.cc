@@ -7,13 +7,12 @@
 
 #include "api/json_codec.h"
 #include "api/service/presentation.h"
-#include "disk/catalog/operation_records.h"
+#include "control/operation_submitter.h"
 #include "runtime/combinators.h"
 
 namespace varve::cli {
 namespace {
 
-constexpr int max_submission_count = 8;
 constexpr Duration signal_poll_interval = 20ms;
 
 // A signal handler takes no context.
@@ -31,29 +30,6 @@ void install_interruption_handlers() {
   }
 }
 
-Status make_unknown_outcome(std::string_view id, const Status& cause) {
-  return make_error(StatusCode::kUnknown,
-                    "{0}; operation {1} restores all of its disks or none, now or later: `varve "
-                    "operation cancel {1}` ends it, and tells which",
-                    cause, id);
-}
-
-// The id makes a repetition harmless, so a change with an unknown outcome is sent again.
-Task<Result<disk::OperationReport>> submit_until_decided(Session& session, std::string id,
-                                                         admin::Change change,
-                                                         bool may_have_started) {
-  for (int submission_count = 1;; ++submission_count) {
-    const Status status = (co_await session.admin.apply_change(change)).status();
-    may_have_started |= status.ok() || absl::IsUnknown(status);
-    if (!may_have_started && !absl::IsAborted(status)) co_return status;
-    Result<disk::OperationReport> report = co_await read_operation(session, id);
-    if (report.ok() && disk::is_decided(report->record())) co_return report;
-    if (!report.ok() && !absl::IsNotFound(report.status()))
-      co_return make_unknown_outcome(id, report.status());
-    if (submission_count == max_submission_count) co_return make_unknown_outcome(id, status);
-  }
-}
-
 std::string format_undo_line(const disk::MemberResult& member) {
   return fmt::format("{}@{}", member.name(), member.last_sequence() - 1);
 }
@@ -66,21 +42,18 @@ std::string make_operation_id(Session& session) {
 
 Task<Result<disk::OperationReport>> wait_for_operation(Session& session, std::string id,
                                                        disk::OperationRequest request) {
+  VARVE_CO_ASSIGN_OR_RETURN(const int64_t time_ns, co_await session.admin.read_cluster_time_ns());
+  control::OperationSubmitter submitter(session.admin, std::move(id), time_ns);
   install_interruption_handlers();
   const ProgressLine progress("Restoring");
-  admin::Change change;
-  change.mutable_run_operation()->set_operation_id(id);
-  *change.mutable_run_operation()->mutable_request() = std::move(request);
   std::optional<Result<disk::OperationReport>> report;
   Condition is_done;
   TaskGroup submission;
-  submission.spawn(store_result(
-      submit_until_decided(session, id, change, /*may_have_started=*/false), report, is_done));
+  submission.spawn(store_result(submitter.run_operation(std::move(request)), report, is_done));
   while (!report && !is_interrupted) co_await is_done.wait_for(signal_poll_interval);
   if (report) co_return *std::move(report);
   submission.cancel_all();
-  change.set_cancel_operation(id);
-  co_return co_await submit_until_decided(session, id, change, /*may_have_started=*/true);
+  co_return co_await submitter.cancel_operation();
 }
 
 Task<Result<disk::OperationResult>> run_operation(Session& session,
@@ -93,10 +66,7 @@ Task<Result<disk::OperationResult>> run_operation(Session& session,
 }
 
 Task<Result<disk::OperationReport>> read_operation(Session& session, std::string id) {
-  admin::Query query;
-  query.set_read_operation(std::move(id));
-  VARVE_CO_ASSIGN_OR_RETURN(auto response, co_await session.admin.run_query(std::move(query)));
-  co_return std::move(*response.mutable_operation());
+  return control::query_operation(session.admin, std::move(id));
 }
 
 Json convert_to_json(const Session& session, const disk::MemberResult& member) {

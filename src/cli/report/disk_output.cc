@@ -28,7 +28,7 @@ Json convert_to_json(const Session& session, const v1::Disk& disk,
 }  // namespace
 
 Task<Status> print_disk_list(Session& session, admin::ListDisks filter, DiskSortKey sort_key) {
-  filter.set_project_name(session.project_name);
+  if (session.project_name != default_project_name) filter.set_project_name(session.project_name);
   VARVE_CO_ASSIGN_OR_RETURN(auto disks, co_await session.admin.list_disks(filter));
   if (sort_key != nullptr) sort_disks(disks, sort_key);
   if (session.is_json) {

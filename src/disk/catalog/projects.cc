@@ -5,6 +5,7 @@
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
+#include "disk/catalog/change_effect.pb.h"
 #include "disk/catalog/groups.h"
 #include "disk/catalog/quota.h"
 #include "disk/catalog/removed_disks.h"
@@ -223,6 +224,11 @@ Task<Result<TokenRecord>> add_token(meta::MetaStore& meta, TokenRecord token,
     VARVE_CO_ASSIGN_OR_RETURN(const auto existing, meta::parse_versioned<TokenRecord>(values[1]));
     token.set_project_id(project.value.id());
     if (!existing.exists()) {
+      ChangeEffect effect;
+      *effect.mutable_issued_token() = token;
+      VARVE_CO_ASSIGN_OR_RETURN(const bool is_first, co_await attempt.add_first_effect(
+                                                         guard, effect.SerializeAsString()));
+      if (!is_first) co_return Status();
       attempt.put_message(key, token);
       attempt.put(activity_key, "");
     } else if (existing.value.token_hash() != token.token_hash()) {
@@ -232,7 +238,7 @@ Task<Result<TokenRecord>> add_token(meta::MetaStore& meta, TokenRecord token,
     }
     co_return Status();
   };
-  VARVE_CO_RETURN_IF_ERROR(co_await meta::run_transaction(meta, {.guard = std::move(guard)}, add));
+  VARVE_CO_RETURN_IF_ERROR(co_await meta::run_transaction(meta, {.guard = guard}, add));
   co_return token;
 }
 

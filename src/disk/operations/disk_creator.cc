@@ -3,6 +3,7 @@
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
+#include "disk/catalog/change_effect.pb.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/quota.h"
 #include "disk/catalog/retry.h"
@@ -167,6 +168,9 @@ Task<Status> DiskCreator::try_create_disk(Creation& creation, bool is_retry) {
     transaction.mutations.push_back({get_project_activity_key(project_name), ""});
   }
   guard.add_comparison(transaction);
+  ChangeEffect effect;
+  *effect.mutable_created_disk() = record;
+  guard.add_effect(transaction, effect.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(const meta::CommitResult result,
                             co_await creations_.commit(std::move(transaction)));
   // The record exists if an earlier copy of the transaction was applied.

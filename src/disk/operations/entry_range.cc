@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "disk/catalog/ambiguous_time.h"
+#include "disk/catalog/change_effect.pb.h"
 #include "disk/server/history_operations.h"
 #include "history/history_queries.h"
 
@@ -130,18 +131,21 @@ Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string 
   replay.set_first_sequence(get_value(first_sequence));
   replay.set_last_sequence(get_value(source.sequence));
   replay.set_is_forced(is_forced);
+  replay.set_source_name(source_name);
   while (true) {
+    replay.set_applied_entry_count(replay.first_sequence() - get_value(first_sequence));
     const Result<OwnerResponse> response = co_await server.call_owner(request);
-    const uint64_t applied_count = replay.first_sequence() - get_value(first_sequence);
-    if (!response.ok() && applied_count == 0) co_return response.status();
     if (!response.ok()) {
-      // The code of a refusal would tell the caller that nothing was applied.
-      co_return make_error(
-          absl::IsDataLoss(response.status()) ? StatusCode::kDataLoss : StatusCode::kAborted,
-          "the replay stopped at sequence {} of '{}': {}; to undo it: varve disk "
-          "restore {} --sequence {} --in-place",
-          replay.first_sequence(), source_name, response.status(), target_name,
-          replay.expected_target_sequence() - applied_count);
+      // The recorded effect also tells whether the failed step was applied.
+      if (!guard.effect_key.empty() || replay.applied_entry_count() == 0)
+        co_return response.status();
+      PartialReplay progress;
+      progress.set_source_name(source_name);
+      progress.set_next_source_sequence(replay.first_sequence());
+      progress.set_target_name(target_name);
+      progress.set_initial_target_sequence(replay.expected_target_sequence() -
+                                           replay.applied_entry_count());
+      co_return make_partial_replay_error(progress, response.status());
     }
     if (response->replayed_entry_count() == 0) continue;
     replay.set_expected_target_sequence(response->last_sequence());
@@ -150,6 +154,15 @@ Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string 
       co_return SequenceNumber{response->last_sequence()};
     }
   }
+}
+
+Status make_partial_replay_error(const PartialReplay& replay, const Status& cause) {
+  // The code of a refusal would tell the caller that nothing was applied.
+  return make_error(absl::IsDataLoss(cause) ? StatusCode::kDataLoss : StatusCode::kAborted,
+                    "the replay stopped at sequence {} of '{}': {}; to undo it: varve disk "
+                    "restore {} --sequence {} --in-place",
+                    replay.next_source_sequence(), replay.source_name(), cause,
+                    replay.target_name(), replay.initial_target_sequence());
 }
 
 }  // namespace varve::disk

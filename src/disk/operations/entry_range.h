@@ -5,6 +5,8 @@
 
 namespace varve::disk {
 
+class PartialReplay;
+
 // An inclusive range of entries. A time as first selects the entries at or after it, and as last
 // those at or before it. LatestPoint leaves that end open.
 struct EntryRange {
@@ -28,5 +30,7 @@ Task<Result<ResolvedRange>> resolve_entry_range(DiskServer& server, std::string 
 Task<Result<SequenceNumber>> replay_entry_range(DiskServer& server, std::string source_name,
                                                 EntryRange range, std::string target_name,
                                                 bool is_forced, meta::OperationGuard guard);
+// Says where cause has stopped replay, and how to undo it.
+Status make_partial_replay_error(const PartialReplay& replay, const Status& cause);
 
 }  // namespace varve::disk

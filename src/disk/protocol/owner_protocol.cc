@@ -9,11 +9,13 @@ OwnerRequest make_owner_request(DiskId disk_id, const meta::OperationGuard& guar
   request.set_disk_id(get_value(disk_id));
   request.set_guard_key(guard.key);
   request.set_guard_revision(get_value(guard.revision));
+  request.set_guard_effect_key(guard.effect_key);
   return request;
 }
 
 meta::OperationGuard get_guard(const OwnerRequest& request) {
-  return {request.guard_key(), meta::Revision{request.guard_revision()}};
+  return {request.guard_key(), meta::Revision{request.guard_revision()},
+          request.guard_effect_key()};
 }
 
 Task<Result<meta::NodeRecord>> find_server_node(meta::NodeContext context, NodeId node_id) {

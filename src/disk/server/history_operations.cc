@@ -1,6 +1,7 @@
 #include "disk/server/history_operations.h"
 
 #include "base/safety_rule.h"
+#include "disk/catalog/change_effect.pb.h"
 #include "disk/catalog/compat/fenced_direct_clients.h"
 #include "disk/catalog/history_quota.h"
 #include "disk/catalog/restore_change.h"
@@ -33,7 +34,7 @@ Status convert_retention_error(const Status& status) {
 // Publishes the entries that make_entries(ObjectWriter&), a Task<Result<NewEntries>>, returns.
 template <typename Function>
 Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::OperationGuard guard,
-                             Function make_entries) {
+                             Function make_entries, ChangeEffect effect = {}) {
   StreamState& state = stream.get_state();
   const Semaphore::Permit lock = co_await state.head_mutex.acquire();
   VARVE_CO_ASSIGN_OR_RETURN(const GcEpoch gc_epoch,
@@ -73,6 +74,8 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::Operati
   meta::Transaction transaction;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());
   guard.add_comparison(transaction);
+  effect.set_last_sequence(get_value(sequence));
+  guard.add_effect(transaction, effect.SerializeAsString());
   const Result<meta::Revision> revision =
       co_await publication.commit(state.backlog.get_folded_batch(), std::move(transaction));
   if (absl::IsFailedPrecondition(revision.status())) {
@@ -100,6 +103,19 @@ Task<Result<std::vector<history::HistoryEntry>>> read_replay_step(history::Histo
   });
   entries.erase(end, entries.end());
   co_return entries;
+}
+
+ChangeEffect make_replay_effect(const OwnerRequest::Replay& request, const OwnedDisk& target,
+                                uint64_t entry_count) {
+  ChangeEffect effect;
+  if (request.first_sequence() + entry_count > request.last_sequence()) return effect;
+  PartialReplay& replay = *effect.mutable_partial_replay();
+  replay.set_source_name(request.source_name());
+  replay.set_next_source_sequence(request.first_sequence() + entry_count);
+  replay.set_target_name(target.record.value.name());
+  replay.set_initial_target_sequence(get_value(target.unfolded.get_last_sequence()) -
+                                     request.applied_entry_count());
+  return effect;
 }
 
 }  // namespace
@@ -172,7 +188,7 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
                          disk.record.value.name());
   }
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<history::HistoryEntry> entries,
-                            co_await read_replay_step(context.history, std::move(request)));
+                            co_await read_replay_step(context.history, request));
   const uint64_t size_bytes = disk.record.value.size_bytes();
   EntryConverter converter;
   std::vector<Hash> hashes;
@@ -183,7 +199,8 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
     converter.add_change(std::move(entry), nullptr);
   }
   VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(
-      stream, disk, guard, [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
+      stream, disk, guard,
+      [&](store::ObjectWriter& writer) -> Task<Result<NewEntries>> {
         // The source's pin is dropped when its holder fails. Marking the blocks makes the result
         // independent of it.
         if (is_rule_enforced("disk.replay_marks_blocks")) {
@@ -198,7 +215,8 @@ Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
         VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
         co_return NewEntries{converter.take_entries(), size_bytes,
                              is_rule_enforced("disk.replay_fences_attachments")};
-      }));
+      },
+      make_replay_effect(request, disk, entries.size())));
   co_return entries.size();
 }
 

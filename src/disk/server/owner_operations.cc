@@ -141,6 +141,10 @@ class OwnerOperation {
   }
 
   Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {
+    // The sender repeats a request whose response was lost.
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_applied, co_await guard_.has_effect(context_.meta));
+    if (is_applied) co_return Status();
+    if (disk_.is_closed()) co_return absl::AbortedError("the owner has been fenced");
     const uint64_t retention_ns = disk_.get_settings().retention_ns();
     if (request.refuses_shorter_retention() && request.has_retention_ns() &&
         request.retention_ns() < retention_ns) {
@@ -180,6 +184,7 @@ class OwnerOperation {
     // The sender has checked the quota, but that may have been lowered since.
     fit_rate_limits(record, quota);
     guard_.add_comparison(transaction);
+    guard_.add_effect(transaction, "");
     VARVE_CO_RETURN_IF_ERROR(
         co_await stream_.update_record(disk_, std::move(record), std::move(transaction)));
     disk_.admission.rate_limiter.reset_allowance();

@@ -1,0 +1,1 @@
+varve_add_library(varve_meta_cluster)
