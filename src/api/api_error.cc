@@ -7,6 +7,12 @@ constexpr const char* field_payload = "varve/field";
 constexpr const char* http_status_payload = "varve/http_status";
 constexpr size_t max_field_length = 128;
 
+}  // namespace
+
+std::string get_error_field(const Status& error) {
+  return std::string(error.GetPayload(field_payload).value_or(absl::Cord()));
+}
+
 int get_http_status(const Status& error) {
   if (const auto status = error.GetPayload(http_status_payload))
     return std::stoi(std::string(*status));
@@ -35,13 +41,14 @@ int get_http_status(const Status& error) {
   }
 }
 
-}  // namespace
+Status attach_field(Status error, std::string_view field) {
+  error.SetPayload(field_payload, absl::Cord(std::string(field)));
+  return error;
+}
 
 Status make_field_error(std::string_view field, std::string_view message) {
   field = field.substr(0, max_field_length);
-  Status error = make_error(StatusCode::kInvalidArgument, "{}: {}", field, message);
-  error.SetPayload(field_payload, absl::Cord(std::string(field)));
-  return error;
+  return attach_field(make_error(StatusCode::kInvalidArgument, "{}: {}", field, message), field);
 }
 
 Status attach_http_status(Status error, int http_status) {
@@ -50,8 +57,8 @@ Status attach_http_status(Status error, int http_status) {
 }
 
 http::Response convert_error(const Status& error) {
-  const std::string field(error.GetPayload(field_payload).value_or(absl::Cord()));
-  http::Response response = http::make_error_response(get_http_status(error), error, field);
+  http::Response response =
+      http::make_error_response(get_http_status(error), error, get_error_field(error));
   if (response.status == 401) response.headers.emplace_back("WWW-Authenticate", "Bearer");
   if (response.status == 429) response.headers.emplace_back("Retry-After", "1");
   return response;

@@ -8,8 +8,7 @@
 #include "api/api_error.h"
 #include "api/openapi.h"
 #include "api/router.h"
-#include "api/service/operation_executor.h"
-#include "api/service/project_limiter.h"
+#include "api/service/operation_starter.h"
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
@@ -26,12 +25,6 @@ constexpr size_t max_idempotency_key_size = 255;
 // A change that takes longer gets the response 202.
 constexpr Duration change_timeout = 10s;
 constexpr Duration poll_timeout = 1s;
-constexpr Duration etcd_timeout = 15s;
-
-std::string hash_text(std::string_view text) {
-  const Hash hash = compute_hash(to_bytes(text));
-  return fmt::format("{:016x}{:016x}", hash.get_word(0), hash.get_word(1));
-}
 
 Status check_access(const Principal& principal, const RouteMatch& match) {
   // The response is the same whether or not that project exists.
@@ -62,21 +55,19 @@ Task<Result<std::string>> read_json_body(const http::Request& request, const End
       413);
 }
 
-// Does not depend on the order of the fields, or on whitespace.
-std::string compute_request_digest(const Endpoint& endpoint, const Message& message,
-                                   const http::Request& request) {
-  return hash_text(fmt::format("{} {} {}", endpoint.method.name(),
-                               endpoint.has_json_body() ? 0 : request.content_length.value_or(0),
-                               format_json(convert_to_json(message))));
-}
-
-size_t count_changed_disks(const Message& request) {
-  const auto* restores = dynamic_cast<const v1::RestoreDisksRequest*>(&request);
-  return restores == nullptr ? 1 : restores->restores_size();
-}
-
-Status get_error(const ApiOperation& operation) {
-  return {static_cast<StatusCode>(operation.status_code()), operation.status_message()};
+// Taking a part or an encoding of a body for the body would store a wrong image.
+Status check_body_is_whole(const http::Request& request) {
+  const uint64_t size = request.content_length.value_or(0);
+  if (const std::string* range = request.find_header("content-range");
+      range != nullptr && *range != fmt::format("bytes 0-{}/{}", size - 1, size)) {
+    return make_field_error("Content-Range",
+                            "an upload cannot be resumed or sent in parts; send the whole file");
+  }
+  if (const std::string* encoding = request.find_header("content-encoding");
+      encoding != nullptr && !absl::EqualsIgnoreCase(*encoding, "identity")) {
+    return make_field_error("Content-Encoding", "send the body without an encoding");
+  }
+  return {};
 }
 
 Json convert_result(const Endpoint& endpoint, const ApiOperation& operation) {
@@ -106,15 +97,6 @@ Json convert_operation(const std::string& id, const Endpoint& endpoint,
   if (error.ok()) value["result"] = convert_result(endpoint, operation);
   return value;
 }
-
-// One authorized request.
-struct Exchange {
-  const Endpoint& endpoint;
-  const Call& call;
-  const Message& request;
-  uint64_t project_id = 0;
-  ProjectLimiter* limiter = nullptr;  // Null for the cluster's administrator.
-};
 
 }  // namespace
 
@@ -153,6 +135,10 @@ class ApiServer::Pipeline {
         "expected the header 'Authorization: Bearer TOKEN', or an administrator's certificate");
   }
 
+  Task<Status> check_credential(const http::Request& request) {
+    co_return get_status(co_await authenticate(request));
+  }
+
   Task<Result<http::Response>> handle_request(const http::Request& request) {
     if (request.method == "GET" && request.target == "/v1/openapi.json") {
       static const std::string description = generate_openapi_description();
@@ -167,6 +153,7 @@ class ApiServer::Pipeline {
     if (limiter != nullptr) {
       VARVE_CO_ASSIGN_OR_RETURN(slot, co_await limiter->admit_request());
     }
+    VARVE_CO_RETURN_IF_ERROR(check_body_is_whole(request));
     VARVE_CO_ASSIGN_OR_RETURN(const std::string body, co_await read_json_body(request, endpoint));
     // The credential may have been revoked during the wait for the slot or for the body.
     if (is_rule_enforced("api.credential_is_checked_after_the_body"))
@@ -174,7 +161,10 @@ class ApiServer::Pipeline {
     VARVE_CO_ASSIGN_OR_RETURN(const auto message, parse_request(match, body));
     VARVE_CO_ASSIGN_OR_RETURN(const disk::ProjectRecord project,
                               co_await find_project(principal, match));
-    const Call call{{backend_, project.name()}, principal, request};
+    const Call call{
+        {backend_, project.name()}, principal, request, backend_.context.runtime.get_random(), [&] {
+          return check_credential(request);
+        }};
     const Exchange exchange{endpoint, call, *message, project.id(), limiter};
     if (endpoint.is_change()) co_return co_await handle_change(exchange);
     if (endpoint.method.name() == "GetOperation") co_return co_await get_operation(exchange);
@@ -213,8 +203,9 @@ class ApiServer::Pipeline {
       co_return make_error(StatusCode::kNotFound,
                            "no operation has the id '{}': it has not begun, or has expired", id);
     }
-    const ApiOperation operation =
-        co_await operations_.run_operation(key, std::move(record), poll_timeout);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const ApiOperation operation,
+        co_await operations_.run_operation(key, std::move(record), poll_timeout));
     co_return http::Response{.body = format_json(convert_operation(id, *endpoint, operation))};
   }
 
@@ -231,81 +222,21 @@ class ApiServer::Pipeline {
     return hash_text(fmt::format("{} {}", exchange.call.principal.is_operator(), *key));
   }
 
-  // Sets secret only if the result is the record of this plan.
-  Task<Result<VersionedApiOperation>> start_operation(const Exchange& exchange, std::string key,
-                                                      std::string digest, std::string& secret) {
-    const meta::NodeContext& context = backend_.context;
-    if (exchange.limiter != nullptr) {
-      VARVE_CO_RETURN_IF_ERROR(exchange.limiter->admit_change(
-          context.runtime.get_monotonic_time(), count_changed_disks(exchange.request),
-          operations_.count_running_operations(exchange.project_id)));
-    }
-    VARVE_CO_RETURN_IF_ERROR(co_await context.membership.check_upgrade_is_complete(
-        meta::ClusterVersion::v3, "a change through the HTTP API"));
-    const std::string& method_name = exchange.endpoint.method.name();
-    VARVE_CO_ASSIGN_OR_RETURN(
-        Plan plan,
-        co_await handlers_.get_handler(method_name).plan(exchange.call, exchange.request));
-    ApiOperation operation;
-    operation.set_method_name(method_name);
-    operation.set_project_name(exchange.call.project_name);
-    operation.set_peer_name(exchange.call.principal.name);
-    operation.set_request_digest(std::move(digest));
-    const uint64_t nonce = context.runtime.get_random();
-    operation.mutable_first_change_id()->set_nonce(nonce);
-    operation.mutable_first_change_id()->set_issued_at_ns(
-        context.get_cluster_time().wall_time.time_since_epoch().count());
-    operation.set_request(exchange.request.SerializeAsString());
-    operation.mutable_steps()->Add(plan.steps.begin(), plan.steps.end());
-    if (plan.cleanup) *operation.mutable_cleanup() = *plan.cleanup;
-    Result<VersionedApiOperation> record = co_await run_with_timeout(
-        etcd_timeout, operations_.record_operation(std::move(key), std::move(operation)));
-    if (!record.ok()) {
-      co_return make_error(StatusCode::kUnavailable,
-                           "cannot record the change, so it has not begun: {}", record.status());
-    }
-    if (record->value.first_change_id().nonce() == nonce) {
-      secret = std::move(plan.secret);
-    } else if (plan.cleanup) {
-      (co_await apply_new_change(exchange.call, *plan.cleanup)).IgnoreError();
-    }
-    co_return record;
-  }
-
-  // Few requests are repetitions, and recording one finds its first record without an extra read.
-  // Only an upload has a plan that is too expensive to repeat.
-  Task<Result<VersionedApiOperation>> find_or_start_operation(const Exchange& exchange,
-                                                              std::string key, std::string digest,
-                                                              std::string& secret) {
-    const bool may_exist = exchange.call.http_request.find_header("idempotency-key") != nullptr;
-    if (may_exist && exchange.endpoint.route.method() == "PUT") {
-      VARVE_CO_ASSIGN_OR_RETURN(auto record, co_await operations_.read_operation(key));
-      if (record.exists()) co_return record;
-    }
-    Result<VersionedApiOperation> started = co_await start_operation(exchange, key, digest, secret);
-    if (started.ok() || !may_exist) co_return started;
-    // The first request may have changed what the plan depends on.
-    VARVE_CO_ASSIGN_OR_RETURN(auto record, co_await operations_.read_operation(key));
-    co_return record.exists() ? record : started;
-  }
-
   Task<Result<http::Response>> handle_change(const Exchange& exchange) {
     const http::Request& request = exchange.call.http_request;
     VARVE_CO_ASSIGN_OR_RETURN(const std::string id, choose_operation_id(exchange));
     const std::string key = get_api_operation_key(exchange.project_id, id);
-    const std::string digest = compute_request_digest(exchange.endpoint, exchange.request, request);
-    std::string secret;
+    OperationStarter starter(operations_, exchange, key);
     VARVE_CO_ASSIGN_OR_RETURN(VersionedApiOperation record,
-                              co_await find_or_start_operation(exchange, key, digest, secret));
-    if (record.value.request_digest() != digest) {
-      co_return attach_http_status(
-          make_field_error("Idempotency-Key", "it has been used for another request"), 422);
-    }
+                              co_await starter.find_or_start_operation());
+    const std::string& secret = starter.get_secret();
     const std::string* preference = request.find_header("prefer");
     const bool is_asynchronous =
         secret.empty() && preference != nullptr && absl::StrContains(*preference, "respond-async");
-    const ApiOperation operation = co_await operations_.run_operation(
-        key, std::move(record), is_asynchronous ? Duration() : change_timeout);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const ApiOperation operation,
+        co_await operations_.run_operation(key, std::move(record),
+                                           is_asynchronous ? Duration() : change_timeout));
 
     http::Response response;
     const bool is_finished = operation.finished_at_ns() != 0;

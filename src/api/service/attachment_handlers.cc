@@ -48,10 +48,11 @@ Task<Result<Plan>> plan_attach(const Call& call, const v1::CreateAttachmentReque
   co_return Plan(std::move(change));
 }
 
-Task<> render_attach(const ProjectScope& /*scope*/, const v1::CreateAttachmentRequest& request,
-                     const Outcome& outcome, v1::Attachment& response) {
+Task<Status> render_attach(const ProjectScope& /*scope*/,
+                           const v1::CreateAttachmentRequest& request, const Outcome& outcome,
+                           v1::Attachment& response) {
   response = present_attachment(outcome.response.export_name(), request.host(), false);
-  co_return;
+  co_return Status();
 }
 
 Task<Result<Plan>> plan_detach(const Call& call, const v1::DeleteAttachmentRequest& request) {
@@ -68,10 +69,11 @@ Task<Result<Plan>> plan_detach(const Call& call, const v1::DeleteAttachmentReque
   co_return Plan(std::move(change));
 }
 
-Task<> render_detach(const ProjectScope& /*scope*/, const v1::DeleteAttachmentRequest& /*request*/,
-                     const Outcome& outcome, v1::DeletedAttachment& response) {
+Task<Status> render_detach(const ProjectScope& /*scope*/,
+                           const v1::DeleteAttachmentRequest& /*request*/, const Outcome& outcome,
+                           v1::DeletedAttachment& response) {
   response.set_export_name(outcome.response.export_name());
-  co_return;
+  co_return Status();
 }
 
 Task<Result<Plan>> plan_unblock(const Call& call, const v1::UnblockRequest& request) {
@@ -81,21 +83,23 @@ Task<Result<Plan>> plan_unblock(const Call& call, const v1::UnblockRequest& requ
   co_return Plan(std::move(change));
 }
 
-Task<> render_unblock(const ProjectScope& /*scope*/, const v1::UnblockRequest& request,
-                      const Outcome& outcome, v1::UnblockedDisk& response) {
+Task<Status> render_unblock(const ProjectScope& /*scope*/, const v1::UnblockRequest& request,
+                            const Outcome& outcome, v1::UnblockedDisk& response) {
   const auto& origins = outcome.response.unblocked_origins();
   const std::set<std::string> distinct_origins(origins.begin(), origins.end());
   response.set_name(request.name());
   response.mutable_unblocked_origins()->Add(distinct_origins.begin(), distinct_origins.end());
-  co_return;
+  co_return Status();
 }
 
 }  // namespace
 
-Task<> add_revocation_effects(const ProjectScope& scope, std::string scoped_name,
-                              v1::ChangedDisk& disk) {
-  const auto report = co_await query_attachments(scope.backend.run_query, std::move(scoped_name));
-  if (report.ok()) *disk.mutable_effects() = present_revocation_effects(*report);
+Task<Status> add_revocation_effects(const ProjectScope& scope, std::string scoped_name,
+                                    v1::ChangedDisk& disk) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto report, co_await query_attachments(scope.backend.run_query,
+                                                                          std::move(scoped_name)));
+  *disk.mutable_effects() = present_revocation_effects(report);
+  co_return Status();
 }
 
 void add_attachment_handlers(HandlerTable& table) {

@@ -1,5 +1,6 @@
 // The methods that list, create, change and delete disks and images.
 
+#include "api/service/image_upload.h"
 #include "api/service/labels.h"
 #include "api/service/presentation.h"
 #include "api/service/request_fields.h"
@@ -115,9 +116,10 @@ Task<Result<Plan>> plan_image_creation(const Call& call, const v1::CreateImageRe
 }
 
 template <typename Request>
-Task<> render_creation(const ProjectScope& scope, const Request& /*request*/,
-                       const Outcome& outcome, v1::Disk& response) {
+Task<Status> render_creation(const ProjectScope& scope, const Request& /*request*/,
+                             const Outcome& outcome, v1::Disk& response) {
   response = co_await present_created_disk(scope, outcome);
+  co_return Status();
 }
 
 // A repeated step must not reach a later disk of that name.
@@ -178,12 +180,18 @@ Task<Result<Plan>> plan_image_update(const Call& call, const v1::UpdateImageRequ
 }
 
 template <typename Request>
-Task<> render_update(const ProjectScope& scope, const Request& request, const Outcome& /*outcome*/,
-                     v1::Disk& response) {
-  response.set_name(request.name());
-  const auto details =
-      co_await describe_disk(scope.backend.run_query, scope.scope_name(request.name()));
-  if (details.ok()) response = present_details(*details, scope.backend.tls != nullptr);
+Task<Status> render_update(const ProjectScope& scope, const Request& request,
+                           const Outcome& outcome, v1::Disk& response) {
+  // A step has the name that no later disk can take.
+  const admin::Change& step = outcome.last_step;
+  std::string name = scope.scope_name(request.name());
+  if (step.has_change_settings()) name = step.change_settings().name();
+  if (step.has_resize()) name = step.resize().name();
+  if (step.has_change_image()) name = step.change_image().name();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto details,
+                            co_await describe_disk(scope.backend.run_query, name));
+  response = present_details(details, scope.backend.tls != nullptr);
+  co_return Status();
 }
 
 Plan plan_deletion(const Call& call, const std::string& name, bool is_image, bool is_forced) {
@@ -198,14 +206,16 @@ Task<Result<Plan>> plan_disk_deletion(const Call& call, const v1::DeleteDiskRequ
   co_return plan_deletion(call, request.name(), /*is_image=*/false, request.force());
 }
 
-Task<> render_disk_deletion(const ProjectScope& scope, const v1::DeleteDiskRequest& request,
-                            const Outcome& /*outcome*/, v1::ChangedDisk& response) {
+Task<Status> render_disk_deletion(const ProjectScope& scope, const v1::DeleteDiskRequest& request,
+                                  const Outcome& /*outcome*/, v1::ChangedDisk& response) {
   response.set_name(request.name());
   response.mutable_effects();
   // A deletion revokes every named attachment, so only an origin can have an effect to report.
   const std::string name = scope.scope_name(request.name());
-  const auto origins = co_await disk::list_origin_records(scope.backend.context.meta, name);
-  if (!origins.ok() || !origins->empty()) co_await add_revocation_effects(scope, name, response);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto origins,
+                            co_await disk::list_origin_records(scope.backend.context.meta, name));
+  if (origins.empty()) co_return Status();
+  co_return co_await add_revocation_effects(scope, name, response);
 }
 
 Task<Result<Plan>> plan_image_deletion(const Call& call, const v1::DiskRequest& request) {

@@ -46,11 +46,11 @@ Task<Result<Plan>> plan_change(const Call& call, const v1::ChangeGroupRequest& r
   co_return Plan(std::move(change));
 }
 
-Task<> render_change(const ProjectScope& scope, const v1::ChangeGroupRequest& request,
-                     const Outcome& /*outcome*/, v1::Group& response) {
-  response.set_name(request.name());
-  const auto result = co_await query_groups(scope, request.name());
-  if (result.ok()) response = present_group(result->groups(0));
+Task<Status> render_change(const ProjectScope& scope, const v1::ChangeGroupRequest& request,
+                           const Outcome& /*outcome*/, v1::Group& response) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto result, co_await query_groups(scope, request.name()));
+  response = present_group(result.groups(0));
+  co_return Status();
 }
 
 Task<Result<Plan>> plan_deletion(const Call& call, const v1::NameRequest& request) {
@@ -58,6 +58,15 @@ Task<Result<Plan>> plan_deletion(const Call& call, const v1::NameRequest& reques
   change.mutable_change_group()->set_action(admin::ChangeGroup::DELETE);
   change.mutable_change_group()->set_name(call.scope_name(request.name()));
   co_return Plan(std::move(change));
+}
+
+Task<Result<Plan>> plan_change_of_members(const Call& call, std::string group_name,
+                                          admin::Change step) {
+  Plan plan(std::move(step));
+  if (call.principal.is_operator()) co_return plan;
+  VARVE_CO_ASSIGN_OR_RETURN(const auto result, co_await query_groups(call, group_name));
+  plan.group_member_count = result.groups(0).members_size();
+  co_return plan;
 }
 
 Task<Result<Plan>> plan_snapshot(const Call& call, const v1::SnapshotGroupRequest& request) {
@@ -68,13 +77,13 @@ Task<Result<Plan>> plan_snapshot(const Call& call, const v1::SnapshotGroupReques
     VARVE_CO_ASSIGN_OR_RETURN(const int64_t time_ns, convert_time(call, "time", request.time()));
     change.mutable_create_snapshot()->set_group_time_ns(time_ns);
   }
-  co_return Plan(std::move(change));
+  co_return co_await plan_change_of_members(call, request.group(), std::move(change));
 }
 
-Task<> render_snapshot(const ProjectScope& /*scope*/, const v1::SnapshotGroupRequest& request,
-                       const Outcome& outcome, v1::GroupSnapshot& response) {
+Task<Status> render_snapshot(const ProjectScope& /*scope*/, const v1::SnapshotGroupRequest& request,
+                             const Outcome& outcome, v1::GroupSnapshot& response) {
   response = present_group_snapshot(request.group(), outcome.response);
-  co_return;
+  co_return Status();
 }
 
 Task<Result<Plan>> plan_snapshot_deletion(const Call& call,
@@ -99,11 +108,12 @@ Task<Result<Plan>> plan_restore(const Call& call, const v1::RestoreGroupRequest&
   disk::OperationRequest operation;
   *operation.mutable_restore_group() = make_restore_member(source, new_name);
   operation.set_is_forced(request.target().force());
-  co_return Plan(make_restore_operation(call, std::move(operation)));
+  co_return co_await plan_change_of_members(call, request.name(),
+                                            make_restore_operation(call, std::move(operation)));
 }
 
-Task<> render_restore(const ProjectScope& scope, const v1::RestoreGroupRequest& request,
-                      const Outcome& outcome, v1::RestoredDisks& response) {
+Task<Status> render_restore(const ProjectScope& scope, const v1::RestoreGroupRequest& request,
+                            const Outcome& outcome, v1::RestoredDisks& response) {
   response.set_name(request.target().has_as() ? request.target().as() : request.name());
   return present_restores(scope, outcome, response);
 }

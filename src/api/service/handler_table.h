@@ -27,6 +27,9 @@ struct ProjectScope {
 struct Call : ProjectScope {
   Principal principal;
   const http::Request& http_request;
+  uint64_t nonce = 0;  // Random. It tells the request from its repetitions.
+  // Fails once the credential of principal has been revoked, or has expired.
+  std::function<Task<Status>()> check_credential = {};
 };
 
 // Applies change without an operation, so that nothing resumes it.
@@ -39,22 +42,25 @@ struct Plan {
 
   std::vector<admin::Change> steps;  // They are applied in order, until one fails.
   std::optional<admin::Change> cleanup;
-  std::string secret;  // For the field "token" of the first response. It is not stored.
+  std::string secret;             // For the field "token" of the first response. It is not stored.
+  std::string body_digest;        // Of an upload whose repetitions must have the same body.
+  size_t group_member_count = 0;  // If a step changes every disk of a group.
 };
 
 // The result of a plan whose steps have all succeeded.
 struct Outcome {
-  admin::ChangeResponse response;  // Of the last step.
-  disk::OperationResult restores;  // If that was a run_operation.
+  admin::Change last_step;
+  admin::ChangeResponse response;       // Of that step.
+  disk::OperationResult restores = {};  // If that was a run_operation.
 };
 
 struct Handler {
   // Of a GET.
   std::function<Task<Status>(const Call&, const Message& request, Message& response)> read;
-  // Of a change. It has been applied before render runs, which therefore cannot fail.
+  // Of a change. It has been applied before render runs, which is repeated after a transient error.
   std::function<Task<Result<Plan>>(const Call&, const Message& request)> plan;
-  std::function<Task<>(const ProjectScope&, const Message& request, const Outcome&,
-                       Message& response)>
+  std::function<Task<Status>(const ProjectScope&, const Message& request, const Outcome&,
+                             Message& response)>
       render;
 };
 
@@ -78,8 +84,8 @@ class HandlerTable {
 
   template <typename Request, typename Response>
   void add_change(const char* method_name, Task<Result<Plan>> (*plan)(const Call&, const Request&),
-                  Task<> (*render)(const ProjectScope&, const Request&, const Outcome&,
-                                   Response&)) {
+                  Task<Status> (*render)(const ProjectScope&, const Request&, const Outcome&,
+                                         Response&)) {
     Handler& handler = add_handler(method_name, Request::descriptor(), Response::descriptor());
     handler.plan = [plan](const Call& call, const Message& request) {
       return plan(call, static_cast<const Request&>(request));
@@ -100,10 +106,10 @@ class HandlerTable {
 };
 
 template <typename Request>
-Task<> render_name(const ProjectScope& /*scope*/, const Request& request,
-                   const Outcome& /*outcome*/, v1::Name& response) {
+Task<Status> render_name(const ProjectScope& /*scope*/, const Request& request,
+                         const Outcome& /*outcome*/, v1::Name& response) {
   response.set_name(request.name());
-  co_return;
+  co_return Status();
 }
 
 // One function per file of handlers.
@@ -114,13 +120,12 @@ void add_history_handlers(HandlerTable& table);
 void add_group_handlers(HandlerTable& table);
 
 // For several of those files.
-Task<Result<Plan>> plan_upload(const Call& call, const v1::UploadImageRequest& request);
 // outcome is that of the creation of one disk or image.
 Task<v1::Disk> present_created_disk(const ProjectScope& scope, const Outcome& outcome);
-// Adds the effects of a restore, a replay or a deletion, unless they cannot be read.
-Task<> add_revocation_effects(const ProjectScope& scope, std::string scoped_name,
-                              v1::ChangedDisk& disk);
-Task<> present_restores(const ProjectScope& scope, const Outcome& outcome,
-                        v1::RestoredDisks& response);
+// Adds the effects of a restore, a replay or a deletion.
+Task<Status> add_revocation_effects(const ProjectScope& scope, std::string scoped_name,
+                                    v1::ChangedDisk& disk);
+Task<Status> present_restores(const ProjectScope& scope, const Outcome& outcome,
+                              v1::RestoredDisks& response);
 
 }  // namespace varve::api

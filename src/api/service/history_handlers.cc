@@ -25,15 +25,17 @@ Task<Result<Plan>> plan_restore(const Call& call, const v1::RestoreDiskRequest& 
   co_return Plan(make_restore_operation(call, std::move(operation)));
 }
 
-Task<> render_restore(const ProjectScope& scope, const v1::RestoreDiskRequest& request,
-                      const Outcome& outcome, v1::RestoredDisk& response) {
+Task<Status> render_restore(const ProjectScope& scope, const v1::RestoreDiskRequest& request,
+                            const Outcome& outcome, v1::RestoredDisk& response) {
   if (request.target().has_as()) {
     *response.mutable_disk() = co_await present_created_disk(scope, outcome);
-    co_return;
+    co_return Status();
   }
   const disk::MemberResult& member = outcome.restores.members(0);
   *response.mutable_change() = present_restored_disk(member, scope.project_name);
-  co_await add_revocation_effects(scope, member.name(), *response.mutable_change());
+  co_return co_await add_revocation_effects(
+      scope, disk::format_qualified_name(member.name(), member.disk_id()),
+      *response.mutable_change());
 }
 
 Task<Result<Plan>> plan_restores(const Call& call, const v1::RestoreDisksRequest& request) {
@@ -55,8 +57,8 @@ Task<Result<Plan>> plan_restores(const Call& call, const v1::RestoreDisksRequest
   co_return Plan(make_restore_operation(call, std::move(operation)));
 }
 
-Task<> render_restores(const ProjectScope& scope, const v1::RestoreDisksRequest& /*request*/,
-                       const Outcome& outcome, v1::RestoredDisks& response) {
+Task<Status> render_restores(const ProjectScope& scope, const v1::RestoreDisksRequest& /*request*/,
+                             const Outcome& outcome, v1::RestoredDisks& response) {
   return present_restores(scope, outcome, response);
 }
 
@@ -84,8 +86,8 @@ Task<Result<Plan>> plan_replay(const Call& call, const v1::ReplayRequest& reques
   co_return Plan(std::move(change));
 }
 
-Task<> render_replay(const ProjectScope& scope, const v1::ReplayRequest& request,
-                     const Outcome& outcome, v1::ChangedDisk& response) {
+Task<Status> render_replay(const ProjectScope& scope, const v1::ReplayRequest& request,
+                           const Outcome& outcome, v1::ChangedDisk& response) {
   response.set_name(request.onto());
   response.set_last_sequence(outcome.response.last_sequence());
   return add_revocation_effects(scope, scope.scope_name(request.onto()), response);
@@ -226,10 +228,11 @@ Task<Result<Plan>> plan_snapshot(const Call& call, const v1::CreateSnapshotReque
   co_return Plan(std::move(change));
 }
 
-Task<> render_snapshot(const ProjectScope& /*scope*/, const v1::CreateSnapshotRequest& /*request*/,
-                       const Outcome& outcome, v1::Snapshot& response) {
+Task<Status> render_snapshot(const ProjectScope& /*scope*/,
+                             const v1::CreateSnapshotRequest& /*request*/, const Outcome& outcome,
+                             v1::Snapshot& response) {
   response = present_snapshot(outcome.response.snapshots(0));
-  co_return;
+  co_return Status();
 }
 
 Task<Result<Plan>> plan_snapshot_deletion(const Call& call, const v1::SnapshotRequest& request) {
@@ -241,14 +244,17 @@ Task<Result<Plan>> plan_snapshot_deletion(const Call& call, const v1::SnapshotRe
 
 }  // namespace
 
-Task<> present_restores(const ProjectScope& scope, const Outcome& outcome,
-                        v1::RestoredDisks& response) {
+Task<Status> present_restores(const ProjectScope& scope, const Outcome& outcome,
+                              v1::RestoredDisks& response) {
   for (const disk::MemberResult& member : outcome.restores.members()) {
     v1::ChangedDisk& disk = *response.add_disks() =
         present_restored_disk(member, scope.project_name);
     disk.set_may_be_unordered(member.may_be_unordered());
-    if (member.last_sequence() != 0) co_await add_revocation_effects(scope, member.name(), disk);
+    if (member.last_sequence() == 0) continue;
+    VARVE_CO_RETURN_IF_ERROR(co_await add_revocation_effects(
+        scope, disk::format_qualified_name(member.name(), member.disk_id()), disk));
   }
+  co_return Status();
 }
 
 void add_history_handlers(HandlerTable& table) {

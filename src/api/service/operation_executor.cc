@@ -1,8 +1,11 @@
 #include "api/service/operation_executor.h"
 
+#include "api/api_error.h"
 #include "api/router.h"
 #include "base/safety_rule.h"
+#include "control/change_effects.h"
 #include "disk/catalog/operation_records.h"
+#include "disk/catalog/retry.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
@@ -19,11 +22,14 @@ constexpr Duration removal_interval = 5min;
 constexpr Duration record_lifetime = 1h;
 constexpr Duration unfinished_record_lifetime = 24h;
 constexpr size_t removal_page_size = 100;
+constexpr size_t max_response_part_size = 512 * kibibyte;
 
-// Whether applying change again, after it may have been applied, leads to the same result.
-bool is_repeatable(const admin::Change& change) {
-  return change.has_create_disks() || change.has_run_operation() || change.has_resize() ||
-         change.has_change_settings() || change.has_change_image() || change.has_issue_token();
+// Whether another attempt at change may follow one that has ended with error.
+bool can_repeat(const admin::Change& change, const Status& error) {
+  if (control::is_unapplied(error)) return true;
+  // A restore without a record has not begun. A creation has an unknown outcome only before cluster
+  // version 4, and its id makes a repetition harmless while its disk exists.
+  return absl::IsUnknown(error) && (change.has_run_operation() || change.has_create_disks());
 }
 
 Status make_open_outcome(const Status& cause) { return absl::UnavailableError(cause.message()); }
@@ -32,6 +38,27 @@ Status make_open_outcome(const Status& cause) { return absl::UnavailableError(ca
 
 std::string get_api_operation_key(uint64_t project_id, std::string_view operation_id) {
   return fmt::format("{}{:016x}/{}", key_prefix, project_id, operation_id);
+}
+
+void set_outcome(ApiOperation& operation, const Status& error, WallTime time) {
+  // The status 503 would ask for a repetition, which can only return this outcome.
+  const bool is_transient = is_transient_error(error);
+  operation.set_status_code(is_transient ? static_cast<int>(StatusCode::kAborted)
+                                         : error.raw_code());
+  operation.set_status_message(std::string(error.message()));
+  operation.set_error_field(get_error_field(error));
+  if (!error.ok() && !is_transient) operation.set_error_http_status(get_http_status(error));
+  operation.set_finished_at_ns(time.time_since_epoch().count());
+  operation.clear_request();
+  operation.clear_steps();
+  operation.clear_cleanup();
+}
+
+Status get_error(const ApiOperation& operation) {
+  Status error(static_cast<StatusCode>(operation.status_code()), operation.status_message());
+  if (operation.error_http_status() != 0)
+    error = attach_http_status(std::move(error), operation.error_http_status());
+  return attach_field(std::move(error), operation.error_field());
 }
 
 OperationExecutor::OperationExecutor(const Backend& backend) : backend_(backend) {
@@ -43,25 +70,41 @@ Task<Result<VersionedApiOperation>> OperationExecutor::read_operation(std::strin
                                          disk::ReadMode::current);
 }
 
-Task<Result<VersionedApiOperation>> OperationExecutor::record_operation(std::string key,
-                                                                        ApiOperation operation) {
+Task<Result<VersionedApiOperation>> OperationExecutor::record_operation(
+    std::string key, ApiOperation operation, meta::Revision expected_revision) {
   meta::Transaction transaction;
-  transaction.put(std::move(key), meta::Revision{}, operation.SerializeAsString());
+  transaction.put(std::move(key), expected_revision, operation.SerializeAsString());
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,
       co_await meta::commit_transaction(backend_.context.meta, {}, std::move(transaction)));
-  if (result.is_applied) co_return VersionedApiOperation{std::move(operation), result.revision};
-  co_return meta::parse_versioned<ApiOperation>(result.current_values.front());
+  if (!result.is_applied)
+    co_return meta::parse_versioned<ApiOperation>(result.current_values.front());
+  charge_bytes(operation, operation.ByteSizeLong());
+  co_return VersionedApiOperation{std::move(operation), result.revision};
 }
 
-Task<ApiOperation> OperationExecutor::run_operation(std::string key,
-                                                    VersionedApiOperation operation,
-                                                    Duration timeout) {
-  if (operation.value.finished_at_ns() != 0) co_return std::move(operation.value);
-  const auto [entry, is_new] = running_operations_.try_emplace(key);
-  const Future<Result<ApiOperation>> result = entry->second;
-  if (is_new) tasks_.spawn(execute_until_finished(std::move(key), operation));
-  co_return (co_await run_with_timeout(timeout, result.wait_for_value())).value_or(operation.value);
+Task<Status> OperationExecutor::remove_operation(std::string key, meta::Revision revision) {
+  meta::Transaction transaction;
+  transaction.remove(std::move(key), revision);
+  co_return get_status(
+      co_await meta::commit_transaction(backend_.context.meta, {}, std::move(transaction)));
+}
+
+Task<Result<ApiOperation>> OperationExecutor::run_operation(std::string key,
+                                                            VersionedApiOperation operation,
+                                                            Duration timeout) {
+  if (operation.value.finished_at_ns() == 0 && !operation.value.is_receiving_body()) {
+    const auto [entry, is_new] = running_operations_.try_emplace(key);
+    const Future<Result<ApiOperation>> result = entry->second;
+    if (is_new) tasks_.spawn(execute_until_finished(std::move(key), operation));
+    operation.value =
+        (co_await run_with_timeout(timeout, result.wait_for_value())).value_or(operation.value);
+  }
+  co_return co_await load_continuations(std::move(operation.value));
+}
+
+void OperationExecutor::charge_bytes(const ApiOperation& operation, size_t byte_count) {
+  if (operation.is_from_token()) allowance_.charge_bytes(operation.project_name(), byte_count);
 }
 
 size_t OperationExecutor::count_running_operations(uint64_t project_id) const {
@@ -107,7 +150,7 @@ Task<Result<std::optional<disk::OperationReport>>> OperationExecutor::wait_for_r
 
 Task<Result<Outcome>> OperationExecutor::apply_step(const ApiOperation& operation, int step_index) {
   const admin::Change& change = operation.steps(step_index);
-  Status first_error;
+  Status error;
   for (int attempt_index = 0;; ++attempt_index) {
     Result<admin::ChangeResponse> response =
         co_await apply_attempt(operation, change, step_index * max_attempt_count + attempt_index);
@@ -119,18 +162,62 @@ Task<Result<Outcome>> OperationExecutor::apply_step(const ApiOperation& operatio
         const Status cause = get_abort_cause(report->record());
         if (!cause.ok())
           co_return absl::IsUnavailable(cause) ? absl::AbortedError(cause.message()) : cause;
-        co_return Outcome{.restores = std::move(*report->mutable_result())};
+        co_return Outcome{
+            .last_step = change, .response = {}, .restores = std::move(*report->mutable_result())};
       }
       if (response.ok()) co_return absl::UnknownError("the record of the restore has expired");
     }
-    if (response.ok()) co_return Outcome{.response = *std::move(response)};
-    // A later refusal does not show that the interrupted attempt had no effect.
-    first_error.Update(response.status());
-    if (!absl::IsUnknown(response.status()) || !is_repeatable(change) ||
-        attempt_index + 1 == max_attempt_count) {
-      co_return first_error;
-    }
+    if (response.ok()) co_return Outcome{.last_step = change, .response = *std::move(response)};
+    // A later refusal does not show that an attempt with an unknown outcome had no effect.
+    if (!absl::IsUnknown(error) || change.has_run_operation()) error = response.status();
+    if (!can_repeat(change, response.status()) || attempt_index + 1 == max_attempt_count)
+      co_return error;
   }
+}
+
+Task<Result<std::string>> OperationExecutor::render_response(const ApiOperation& operation,
+                                                             const Outcome& outcome) {
+  const Endpoint& endpoint = *find_endpoint(operation.method_name());
+  const std::unique_ptr<Message> request = endpoint.create_request();
+  const std::unique_ptr<Message> response = endpoint.create_response();
+  request->ParseFromString(operation.request());
+  const ProjectScope scope{backend_, operation.project_name()};
+  const Handler& handler = HandlerTable::get_instance().get_handler(operation.method_name());
+  const Status status = co_await handler.render(scope, *request, outcome, *response);
+  if (status.ok()) co_return response->SerializeAsString();
+  if (disk::is_retryable_error(status)) co_return make_open_outcome(status);
+  co_return make_error(StatusCode::kUnknown,
+                       "the change has been applied, but its result cannot be read: {}", status);
+}
+
+Task<Status> OperationExecutor::store_continuations(std::string key, ApiOperation& operation) {
+  // An older node would return only the first part.
+  if (operation.response().size() <= max_response_part_size ||
+      !backend_.context.membership.has_version(meta::ClusterVersion::v4)) {
+    co_return Status();
+  }
+  for (size_t offset = max_response_part_size; offset < operation.response().size();
+       offset += max_response_part_size) {
+    ApiOperation part;
+    part.set_finished_at_ns(operation.finished_at_ns());
+    part.set_response(operation.response().substr(offset, max_response_part_size));
+    std::string part_key = fmt::format("{}/{:016x}", key, backend_.context.runtime.get_random());
+    charge_bytes(operation, part.ByteSizeLong());
+    VARVE_CO_RETURN_IF_ERROR(co_await record_operation(part_key, std::move(part), {}));
+    operation.add_continuation_keys(std::move(part_key));
+  }
+  operation.mutable_response()->resize(max_response_part_size);
+  co_return Status();
+}
+
+Task<Result<ApiOperation>> OperationExecutor::load_continuations(ApiOperation operation) {
+  for (const std::string& key : operation.continuation_keys()) {
+    VARVE_CO_ASSIGN_OR_RETURN(const VersionedApiOperation part, co_await read_operation(key));
+    if (!part.exists())
+      co_return absl::UnknownError("the change has been applied, but its response has expired");
+    operation.mutable_response()->append(part.value.response());
+  }
+  co_return operation;
 }
 
 Task<Result<ApiOperation>> OperationExecutor::try_finish(const std::string& key,
@@ -145,37 +232,27 @@ Task<Result<ApiOperation>> OperationExecutor::try_finish(const std::string& key,
   if (operation.has_cleanup())
     (co_await apply_attempt(operation, operation.cleanup(), -1)).IgnoreError();
 
-  if (outcome.ok()) {
-    const std::unique_ptr<Message> request = endpoint->create_request();
-    const std::unique_ptr<Message> response = endpoint->create_response();
-    request->ParseFromString(operation.request());
-    const ProjectScope scope{backend_, operation.project_name()};
-    const Handler& handler = HandlerTable::get_instance().get_handler(operation.method_name());
-    co_await handler.render(scope, *request, *outcome, *response);
-    operation.set_response(response->SerializeAsString());
-  }
-  operation.set_status_code(outcome.status().raw_code());
-  operation.set_status_message(std::string(outcome.status().message()));
-  operation.set_finished_at_ns(
-      backend_.context.get_cluster_time().wall_time.time_since_epoch().count());
-  operation.clear_request();
-  operation.clear_steps();
-  operation.clear_cleanup();
-  // The change journal has every outcome, so a node that resumed the operation would succeed too.
-  if (outcome.ok()) running_operations_.at(key).set_value(operation);
-  meta::Transaction transaction;
-  transaction.put(key, versioned.revision, operation.SerializeAsString());
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const meta::CommitResult result,
-      co_await meta::commit_transaction(backend_.context.meta, {}, std::move(transaction)));
-  if (result.is_applied || !result.current_values.front().exists()) co_return operation;
-  co_return parse_message<ApiOperation>(to_bytes(result.current_values.front().value));
+  Result<std::string> response = "";
+  if (outcome.ok()) response = co_await render_response(operation, *outcome);
+  if (absl::IsUnavailable(response.status())) co_return response.status();
+  set_outcome(operation, outcome.ok() ? response.status() : outcome.status(),
+              backend_.context.get_cluster_time().wall_time);
+  operation.set_response(std::move(response).value_or(""));
+  // The audit record or the operation of a step has most of its result too.
+  charge_bytes(operation, operation.response().size());
+  VARVE_CO_RETURN_IF_ERROR(co_await store_continuations(key, operation));
+  // Another node may render another response, so only the stored one is returned.
+  VARVE_CO_ASSIGN_OR_RETURN(VersionedApiOperation stored,
+                            co_await record_operation(key, operation, versioned.revision));
+  co_return stored.exists() ? std::move(stored.value) : std::move(operation);
 }
 
 Task<> OperationExecutor::remove_old_operations_periodically() {
   while (true) {
     co_await sleep_for(removal_interval);
-    if (co_await backend_.is_controller()) (co_await remove_old_operations()).IgnoreError();
+    if (!co_await backend_.is_controller()) continue;
+    (co_await remove_old_operations()).IgnoreError();
+    (co_await allowance_.remove_full_buckets()).IgnoreError();
   }
 }
 

@@ -37,7 +37,6 @@ Task<Status> list_projects(const Call& call, const v1::ListProjectsRequest& requ
 }
 
 Task<Status> read_project(const ProjectScope& scope, std::string name, v1::Project& response) {
-  response.set_name(name);
   admin::Query query;
   query.set_describe_project(std::move(name));
   VARVE_CO_ASSIGN_OR_RETURN(const auto result, co_await scope.run_query(query));
@@ -85,18 +84,18 @@ Task<Result<Plan>> plan_creation(const Call& /*call*/, const v1::ChangeProjectRe
   co_return plan_project_change(request.name(), request.quota(), /*is_creation=*/true);
 }
 
-Task<> render_creation(const ProjectScope& scope, const v1::ChangeProjectRequest& request,
-                       const Outcome& /*outcome*/, v1::Project& response) {
-  (co_await read_project(scope, request.name(), response)).IgnoreError();
+Task<Status> render_creation(const ProjectScope& scope, const v1::ChangeProjectRequest& request,
+                             const Outcome& /*outcome*/, v1::Project& response) {
+  return read_project(scope, request.name(), response);
 }
 
 Task<Result<Plan>> plan_update(const Call& /*call*/, const v1::UpdateProjectRequest& request) {
   co_return plan_project_change(request.project(), request.quota(), /*is_creation=*/false);
 }
 
-Task<> render_update(const ProjectScope& scope, const v1::UpdateProjectRequest& request,
-                     const Outcome& /*outcome*/, v1::Project& response) {
-  (co_await read_project(scope, request.project(), response)).IgnoreError();
+Task<Status> render_update(const ProjectScope& scope, const v1::UpdateProjectRequest& request,
+                           const Outcome& /*outcome*/, v1::Project& response) {
+  return read_project(scope, request.project(), response);
 }
 
 Task<Result<Plan>> plan_deletion(const Call& /*call*/, const v1::ProjectRequest& request) {
@@ -105,10 +104,10 @@ Task<Result<Plan>> plan_deletion(const Call& /*call*/, const v1::ProjectRequest&
   co_return Plan(std::move(change));
 }
 
-Task<> render_deletion(const ProjectScope& /*scope*/, const v1::ProjectRequest& request,
-                       const Outcome& /*outcome*/, v1::Name& response) {
+Task<Status> render_deletion(const ProjectScope& /*scope*/, const v1::ProjectRequest& request,
+                             const Outcome& /*outcome*/, v1::Name& response) {
   response.set_name(request.project());
-  co_return;
+  co_return Status();
 }
 
 Task<Status> list_tokens(const Call& call, const v1::ListRequest& request,
@@ -154,10 +153,10 @@ Task<Result<Plan>> plan_issue(const Call& call, const v1::IssueTokenRequest& req
   co_return plan;
 }
 
-Task<> render_issue(const ProjectScope& /*scope*/, const v1::IssueTokenRequest& /*request*/,
-                    const Outcome& outcome, v1::Token& response) {
+Task<Status> render_issue(const ProjectScope& /*scope*/, const v1::IssueTokenRequest& /*request*/,
+                          const Outcome& outcome, v1::Token& response) {
   response = present_token(outcome.response.token());
-  co_return;
+  co_return Status();
 }
 
 Task<Result<Plan>> plan_revocation(const Call& call, const v1::NameRequest& request) {

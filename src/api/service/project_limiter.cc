@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 
 #include "api/api_error.h"
+#include "runtime/combinators.h"
 
 namespace varve::api {
 namespace {
@@ -20,7 +21,12 @@ Task<Result<Semaphore::Permit>> ProjectLimiter::admit_request() {
     co_return make_limit_error(fmt::format("{} waiting requests", waiting_count_));
   ++waiting_count_;
   const absl::Cleanup end_wait = [this] { --waiting_count_; };
-  co_return co_await slots_.acquire();
+  const auto acquire_slot = [this]() -> Task<Result<Semaphore::Permit>> {
+    co_return co_await slots_.acquire();
+  };
+  Result<Semaphore::Permit> slot = co_await run_with_timeout(max_wait_duration, acquire_slot());
+  if (slot.ok()) co_return slot;
+  co_return make_limit_error(fmt::format("{} running requests", max_running_request_count));
 }
 
 Status ProjectLimiter::admit_change(MonotonicTime now, size_t weight,

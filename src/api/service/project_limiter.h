@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/result.h"
+#include "base/units.h"
 #include "runtime/semaphore.h"
 
 namespace varve::api {
@@ -12,6 +13,7 @@ class ProjectLimiter {
  public:
   static constexpr size_t max_running_request_count = 8;
   static constexpr size_t max_waiting_request_count = 128;
+  static constexpr Duration max_wait_duration = 1min;
   // Each change leaves about 1 KiB in etcd for an hour.
   static constexpr double changes_per_second = 10;
   static constexpr double max_change_burst = 5000;
