@@ -28,6 +28,7 @@ Generated by `scripts/index-journal`.
 | [An evacuated guest kept writing to a multiattach volume](bugs/cinder-evacuation-leaves-a-shared-writer.md) | 2027-01-10 | open |
 | [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
 | [An attachment and its grant diverged](bugs/attachment-and-grant-diverge.md) | 2027-01-10 | fixed |
+| [A change was applied after its failure had been reported](bugs/change-applied-after-its-failure.md) | 2027-01-10 | fixed |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
 | [Cinder's cleanup of a failed creation deleted the volume that it had since created](bugs/cinder-cleanup-deletes-the-next-attempt.md) | 2027-01-10 | fixed |
 | [A copying retype dropped the data beyond Cinder's size](bugs/cinder-copy-truncates-a-grown-disk.md) | 2027-01-10 | fixed |
@@ -43,10 +44,13 @@ Generated by `scripts/index-journal`.
 | [One cut link made commands fail](bugs/commands-over-cut-link.md) | 2027-01-09 | fixed |
 | [Commands stayed on a node that was cut off](bugs/commands-stay-on-cut-off-node.md) | 2027-01-09 | fixed |
 | [Concurrent `node add` commands gave several hosts one id](bugs/concurrent-node-add.md) | 2027-01-09 | fixed |
+| [The API listed a diff in quadratic time](bugs/diff-pages-take-quadratic-time.md) | 2027-01-10 | fixed |
 | [A drain was complete before etcd knew](bugs/drain-ends-before-publication.md) | 2027-01-09 | fixed |
 | [`node drain --wait` outlived a cancellation, and could end before a repair](bugs/drain-wait.md) | 2027-01-09 | fixed |
+| [A replay whose node failed did not say that it was partial](bugs/failed-node-hides-partial-replay.md) | 2027-01-10 | fixed |
 | [SIGTERM did not end `restore-many` during an outage of etcd](bugs/interrupted-restore-many-waits-for-etcd.md) | 2027-01-09 | fixed |
 | [A move by the balancer made the health `degraded`](bugs/move-degrades-health.md) | 2027-01-10 | fixed |
+| [An older node ignored a command's new options](bugs/older-node-ignores-options.md) | 2027-01-10 | fixed |
 | [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | fixed |
 | [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
 | [The Python client raised a final error for a restore that it had applied](bugs/python-client-hides-an-applied-change.md) | 2027-01-10 | fixed |
@@ -74,6 +78,9 @@ Generated by `scripts/index-journal`.
 | [`restore-many` restored another disk's state](bugs/restore-many-resolves-names-twice.md) | 2027-01-09 | fixed |
 | [The revert of `restore-many` discarded acknowledged writes](bugs/restore-many-revert-discards-writes.md) | 2027-01-09 | fixed |
 | [The revert of `restore-many` rewound the disk of a running VM](bugs/restore-many-revert-rewinds-readers.md) | 2027-01-09 | fixed |
+| [`accept-loss` of thousands of disks reported an outage, and lost its result](bugs/result-exceeds-audit-record.md) | 2027-01-10 | fixed |
+| [A resumed upload published the file's tail as the image](bugs/resumed-upload-stores-tail.md) | 2027-01-10 | fixed |
+| [A retried `PATCH` was applied over a later change](bugs/retry-applies-change-again.md) | 2027-01-10 | fixed |
 | [The revert of `restore-many` hid an earlier deleted disk from `undelete`](bugs/revert-hides-deleted-disk.md) | 2027-01-09 | fixed |
 | [The revert of `restore-many` lifted the fence of a direct client](bugs/revert-lifts-direct-fence.md) | 2027-01-09 | fixed |
 | [A reverted line lifted the fence of an earlier restore](bugs/revert-lifts-earlier-fence.md) | 2027-01-09 | fixed |
@@ -81,6 +88,11 @@ Generated by `scripts/index-journal`.
 | [The health stayed `ok` when a node restarted without the role `log`](bugs/role-removed-unnoticed.md) | 2027-01-09 | fixed |
 | [`cluster audit --settle` denied a change whose record had been trimmed](bugs/settle-denies-trimmed-change.md) | 2027-01-09 | fixed |
 | [A node dropped the role `store` while it held fragments](bugs/store-role-dropped-with-fragments.md) | 2027-01-09 | fixed |
+| [A successful response had made-up zeros, or lacked the new export names](bugs/success-with-empty-result.md) | 2027-01-10 | fixed |
+| [A suspended restore command restored again a day later](bugs/suspended-command-restores-again.md) | 2027-01-10 | fixed |
+| [A tenant within its quotas filled etcd](bugs/tenant-fills-etcd.md) | 2027-01-10 | fixed |
 | [Failed folds and restored copies in clusters with older nodes (no loss)](bugs/unexplained-errors-in-mixed-clusters.md) | 2027-01-09 | fixed |
 | [A rolling upgrade waited for a check that needs the upgrade](bugs/upgrade-waits-for-reference-check.md) | 2027-01-10 | fixed |
+| [An upload with a used key and another body was confirmed](bugs/upload-key-ignores-body.md) | 2027-01-10 | fixed |
+| [An upload completed after its token had been revoked](bugs/upload-outlasts-its-token.md) | 2027-01-10 | fixed |
 | [The usage lost the requests between a disk's last sample and its removal](bugs/usage-loses-requests-of-removed-disk.md) | 2027-01-10 | fixed |

@@ -34,9 +34,9 @@ def create_disk_contents(directory):
     partition = directory / "partition"
     run_program("/sbin/mke2fs", "-q", "-t", "ext4", "-b", 4096, "-d", directory / "root", partition,
                 "16M")
-    block_number = int(run_program("/sbin/debugfs", "-R", "bmap /srv/ledger.txt 0", partition).stdout)
+    block_map = run_program("/sbin/debugfs", "-R", "bmap /srv/ledger.txt 0", partition).stdout
     run_program("/sbin/debugfs", "-w", "-f", "-", partition, cwd=directory,
-                input=f"journal_open\njournal_write -b {block_number} block\njournal_close\n")
+                input=f"journal_open\njournal_write -b {int(block_map)} block\njournal_close\n")
     return create_boot_sector(BOOT_MESSAGE).ljust(MEBIBYTE, b"\0") + partition.read_bytes()
 
 
