@@ -260,9 +260,12 @@ Task<Status> record_devices(meta::MetaStore& meta, NodeConfig node) {
     }
     const bool retires_all = has_new_address || !registry.has_member();
     add_unused_entries(registry, retires_all, node.has_role("log"), record);
-    if (record.SerializeAsString() == registry.record.SerializeAsString()) co_return Status();
-    attempt.put_message(control::get_mount_key(node.id), record);
-    if (retires_all && !has_legacy_member) attempt.remove(get_legacy_generation_key(node.id));
+    if (record.SerializeAsString() != registry.record.SerializeAsString())
+      attempt.put_message(control::get_mount_key(node.id), record);
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue generation,
+                              co_await attempt.read(get_legacy_generation_key(node.id)));
+    if (!generation.exists() || (retires_all && !has_legacy_member))
+      attempt.put(generation.key, retire_legacy_generation(generation, record.address()));
     co_return Status();
   };
   VARVE_CO_RETURN_IF_ERROR(

@@ -46,6 +46,27 @@ def test_absent_device_returns_and_former_host_is_refused_after_the_upgrade(monk
         assert "another process replaced" in read_start_error(cluster)
 
 
+def test_former_host_with_the_earlier_release_does_not_evict_its_replacement():
+    with LocalCluster() as cluster:
+        with use_release(VERSION_2_COMMIT):
+            cluster.start()
+            cluster.wait_until_healthy()
+        cluster.nodes[1].kill()
+        former_directory = shutil.move(cluster.nodes[1].directory, cluster.directory / "former")
+        cluster.start()
+        cluster.wait_until_healthy()
+        # Both hosts have the same path and address, so only one of them can run.
+        cluster.nodes[1].kill()
+        new_directory = shutil.move(cluster.nodes[1].directory, cluster.directory / "new")
+        shutil.move(former_directory, cluster.nodes[1].directory)
+        with use_release(VERSION_2_COMMIT):
+            assert "another process replaced" in read_start_error(cluster)
+        shutil.rmtree(cluster.nodes[1].directory)
+        shutil.move(new_directory, cluster.nodes[1].directory)
+        cluster.start()
+        cluster.wait_until_healthy()
+
+
 @pytest.mark.parametrize("commit", [VERSION_2_COMMIT, VERSION_3_COMMIT])
 def test_previous_release_changes_no_file_after_the_upgrade(commit):
     def read_files():

@@ -2,6 +2,7 @@
 
 #include "control/mount_record.h"
 #include "meta/cluster/etcd_session.h"
+#include "node/compat/legacy_device_files.h"
 #include "node/device_label.h"
 #include "simulator/simulator.h"
 #include "support/status_matchers.h"
@@ -213,6 +214,17 @@ TEST(DeviceRegistryTest, ConvertsTheFilesOfThePreviousRelease) {
   EXPECT_OK(devices.start({"b"}));  // It was left out during the upgrade.
   ASSERT_OK(devices.start({"new"}));
   EXPECT_OK(devices.check_is_superseded({"c"}));
+}
+
+TEST(DeviceRegistryTest, RestoresTheGenerationKeyThatAnEarlierReleaseHasDeleted) {
+  Devices devices;
+  ASSERT_OK(devices.start({"new"}));
+  meta::Transaction deletion;
+  deletion.mutations.push_back({"generations/1", std::nullopt});
+  devices.get_etcd().apply(deletion);
+  ASSERT_OK(devices.start({"new"}));
+  EXPECT_GT(parse_legacy_generation(devices.get_etcd().get_store().get("generations/1")).number,
+            1000);
 }
 
 }  // namespace

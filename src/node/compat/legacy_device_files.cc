@@ -27,6 +27,14 @@ LegacyGeneration parse_legacy_generation(const meta::KeyValue& entry) {
   return {absl::SimpleAtoi(parts.first, &number) ? number : 0, parts.second};
 }
 
+std::string retire_legacy_generation(const meta::KeyValue& entry, std::string_view address) {
+  // The release of cluster version 3 deletes the key, which leaves the last number unknown.
+  constexpr uint64_t min_retired_number = uint64_t{1} << 32;
+  // After a crash, a directory can be one generation ahead of etcd.
+  return fmt::format(
+      "{} {}", std::max(parse_legacy_generation(entry).number + 2, min_retired_number), address);
+}
+
 Path get_legacy_generation_path(const Path& directory) { return directory / "generation"; }
 
 std::string read_legacy_mount_point(const Path& directory) {

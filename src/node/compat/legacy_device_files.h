@@ -18,6 +18,9 @@ struct LegacyGeneration {
 
 std::string get_legacy_generation_key(NodeId id);
 LegacyGeneration parse_legacy_generation(const meta::KeyValue& entry);
+// Returns a value for entry with which the previous release refuses every directory that has a
+// generation. It accepts all of them if the key is absent.
+std::string retire_legacy_generation(const meta::KeyValue& entry, std::string_view address);
 std::filesystem::path get_legacy_generation_path(const std::filesystem::path& directory);
 
 // Empty if directory has no such file.
