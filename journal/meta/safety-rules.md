@@ -28,6 +28,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A recovery revives no credential. | `control.recovery_keeps_revoked_names` | `control`: `NoRestartOrRecoveryRevivesAName` | [revocations-need-etcd](../security/bugs/revocations-need-etcd.md) |
 | A former etcd gets nothing journaled. | `meta.recovery_seals_holders` | `meta`: `FormerEtcdGetsNothingJournaled` | [metadata-journal](decisions/metadata-journal.md) |
 | | `meta.seal_outlives_process` | `meta`: `FormerEtcdGetsNothingJournaledAfterARestart` | [metadata-journal](decisions/metadata-journal.md) |
+| A node that has missed a recovery reads no former key. | `meta.recovery_removes_former_identities` | `meta`: `NodeThatHasMissedARecoveryReadsNoFormerKey` | [returning-node-reads-former-keys](bugs/returning-node-reads-former-keys.md) |
 | No node uses the keys of an incomplete recovery. | `meta.recovery_is_published_last` | `meta`: `NoNodeUsesTheKeysOfAnInterruptedRecovery` | [metadata-journal](decisions/metadata-journal.md) |
 | Revisions grow through a recovery. | `meta.recovery_offsets_revisions` | `meta`: `RevisionsKeepGrowingThroughRecoveries` | [metadata-journal](decisions/metadata-journal.md) |
 | A log node that restarts for a recovery proves an absence only if it has its last position. | `log.handover_checks_position` | `sim`: `LogThatIsRolledBackDuringTheRestartProvesNoAbsence` | [metadata-journal](decisions/metadata-journal.md) |

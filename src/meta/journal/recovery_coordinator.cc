@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "base/slices.h"
+#include "meta/etcd_retry.h"
 #include "meta/forced_recovery.h"
 #include "meta/journal/recovery_plan.h"
 #include "meta/journal/recovery_record.h"
@@ -18,6 +20,7 @@ constexpr Duration node_timeout = 10s;
 constexpr Duration etcd_timeout = 20s;
 // The missing nodes of a forced recovery may have used counts of which no other node knows.
 constexpr uint32_t forced_count_margin = 16;
+constexpr const char* identity_key_prefix = "identity/nodes/";
 // Each transaction of an import compares and replaces this key. So all are applied in one etcd, and
 // no delayed copy of one can replace a later value.
 constexpr const char* import_progress_key = "imported_key_count";
@@ -62,6 +65,8 @@ class RecoveryCoordinator {
     if (!is_rule_enforced("meta.recovery_is_published_last"))
       VARVE_CO_RETURN_IF_ERROR(co_await publish_recovery_count(services_.record_store, count));
     VARVE_CO_RETURN_IF_ERROR(co_await import_keys(source, count, may_lose_changes(plan)));
+    for (RecoveryCount former_count{}; former_count < count; former_count = get_next(former_count))
+      VARVE_CO_RETURN_IF_ERROR(co_await run_on_new_etcd(remove_identities(former_count)));
     VARVE_CO_RETURN_IF_ERROR(
         co_await run_on_new_etcd(publish_recovery_count(services_.record_store, count)));
     plan.set_recovery_count(get_value(count));
@@ -149,6 +154,27 @@ class RecoveryCoordinator {
     Transaction suspension;
     if (is_forced) suspension.mutations.push_back({unconfirmed_recovery_key, "1"});
     co_return co_await commit_keys(*store, std::move(suspension));
+  }
+
+  // This etcd may still have the keys of former_count, from which a node that has missed the
+  // recovery would answer reads. Each request of a node requires its identity key.
+  Task<Status> remove_identities(RecoveryCount former_count) {
+    if (!is_rule_enforced("meta.recovery_removes_former_identities")) co_return Status();
+    VARVE_CO_ASSIGN_OR_RETURN(const std::unique_ptr<MetaStore> store,
+                              services_.create_recovered_store(former_count));
+    const auto list_identities = [&]() -> Task<Result<ListResult>> {
+      VARVE_CO_ASSIGN_OR_RETURN(const ListResult current, co_await store->get_current_snapshot({}));
+      co_return co_await store->list(identity_key_prefix, current.revision);
+    };
+    VARVE_CO_ASSIGN_OR_RETURN(ListResult listing, co_await retry_through_outage(list_identities));
+    for (const auto slice :
+         split_into_slices(std::span(listing.entries), max_guarded_operation_count)) {
+      Transaction transaction;
+      for (const KeyValue& entry : slice)
+        transaction.mutations.push_back({entry.key, std::nullopt});
+      VARVE_CO_RETURN_IF_ERROR(co_await commit_transaction(*store, {}, std::move(transaction)));
+    }
+    co_return Status();
   }
 
   Task<Status> commit_keys(MetaStore& store, Transaction transaction) {

@@ -387,6 +387,20 @@ TEST(MetadataJournalTest, FormerEtcdGetsNothingJournaledAfterARestart) {
                            [] { return check_former_etcd_gets_nothing_journaled(true); });
 }
 
+TEST(MetadataJournalTest, NodeThatHasMissedARecoveryReadsNoFormerKey) {
+  expect_rule_is_necessary("meta.recovery_removes_former_identities", "stale", []() -> Status {
+    JournalCluster cluster;
+    cluster.get_host(1).pause();
+    const simulator::RevisionedStore snapshot = cluster.get_etcd().get_store();
+    VARVE_RETURN_IF_ERROR(cluster.put(2, "new", "value"));
+    cluster.get_etcd().restore_lost_data(RecoveryCount{}, snapshot);
+    VARVE_RETURN_IF_ERROR(cluster.recover());
+    cluster.get_host(1).resume();
+    const Result<KeyValue> entry = cluster.run_on_node(1, cluster.get_meta(1).get("old"));
+    return entry.ok() ? absl::DataLossError("a stale key was read") : Status();
+  });
+}
+
 TEST(MetadataJournalTest, NoNodeUsesTheKeysOfAnInterruptedRecovery) {
   expect_rule_is_necessary("meta.recovery_is_published_last", lost_change_message, []() -> Status {
     JournalCluster cluster;
