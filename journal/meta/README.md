@@ -33,6 +33,7 @@ Generated by `scripts/index-journal`.
 | [After a backward correction of the clocks, a restore by time lacked writes](bugs/backward-correction-repeats-times.md) | 2027-01-09 | fixed |
 | [After an unverified start, a restore by time contained later writes](bugs/clamped-timestamps-hide-an-ambiguous-time.md) | 2027-01-09 | fixed |
 | [A restore by time was wrong while cluster time was off](bugs/clock-error-has-no-bound.md) | 2027-01-09 | fixed |
+| [One cut-off node let `reset-etcd` pass on a working etcd](bugs/cut-off-coordinator-passes-the-guard.md) | 2027-01-10 | fixed |
 | [A node without files joined an etcd that had started without its data](bugs/empty-node-joins-empty-etcd.md) | 2027-01-09 | fixed |
 | [The first upgraded node did not start although etcd had a quorum](bugs/first-upgraded-node-counts-removed-members.md) | 2027-01-09 | fixed |
 | [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bugs/foreign-etcd-member.md) | 2027-01-09 | fixed |
@@ -52,6 +53,7 @@ Generated by `scripts/index-journal`.
 | [A resize during a start on wrong clocks got the times of other disks refused](bugs/resize-on-wrong-clocks-refuses-other-disks.md) | 2027-01-09 | fixed |
 | [A restart during an unverified start refuses times although all clocks are right](bugs/restart-in-unverified-start-refuses-times.md) | 2027-01-09 | fixed |
 | [A second recovery while the log opens stalls disks (KI-70)](bugs/restart-while-the-log-opens.md) | 2027-01-10 | fixed |
+| [After a recovery, a returning node answered from the former keys](bugs/returning-node-reads-former-keys.md) | 2027-01-10 | fixed |
 | [A node with another node's directory waited for ever, and blamed etcd](bugs/reused-directory-blames-etcd.md) | 2027-01-09 | fixed |
 | [One slow sample put a starting clock 0.3 s off](bugs/slow-sample-sets-start-time.md) | 2027-01-09 | fixed |
 | [A former owner whose clock stopped served a stale read](bugs/stale-read-after-stopped-clock.md) | 2027-01-09 | fixed |

@@ -26,6 +26,7 @@ Generated by `scripts/index-journal`.
 | [A failed second XFS device made its node exit at every start](bugs/failed-xfs-device-stops-node.md) | 2027-01-09 | fixed |
 | [`fallback_probe` kept a node from leaving out a corrupt device](bugs/fallback-probe-keeps-corrupt-device.md) | 2027-01-09 | fixed |
 | [The failure of a node's first device stopped its whole store](bugs/first-device-stops-store.md) | 2027-01-09 | fixed |
+| [During the upgrade, a former host evicted its replacement](bugs/former-host-evicts-replacement-during-upgrade.md) | 2027-01-10 | fixed |
 | [A restart after the device had filled reported a loss](bugs/full-device-loses-pack-list.md) | 2027-01-09 | fixed |
 | [A Windows line end split a rack into two failure domains](bugs/line-end-splits-failure-domain.md) | 2027-01-10 | fixed |
 | [Nodes started without the role `log` although they had the only copies of writes](bugs/log-role-dropped-with-last-copies.md) | 2027-01-10 | fixed |

@@ -224,6 +224,33 @@ def test_forced_recovery_suspends_grants_until_it_is_confirmed():
         cluster.run("cluster", "gc")
 
 
+def test_node_that_is_cut_off_does_not_report_the_others_as_missing():
+    with SecuredCluster() as cluster:
+        nodes = start_hosts(cluster)[1]
+        for process in nodes[:2]:
+            process.kill()
+            process.wait()
+        address = cluster.get_node_address(1, 1)
+        wait_until(lambda: not is_listening(address), "the control port was free")
+        # Node 1 refuses its peers, and cannot tell them so through etcd.
+        config_path = cluster.copy_bundle("nodes", 1) / "cluster.toml"
+        config_path.write_text(re.sub(
+            r"etcd_endpoints = .*", f'etcd_endpoints = ["https://{cluster.get_node_address(9)}"]\n'
+            'revoked_credentials = ["node-3", "node-4", "node-5"]', config_path.read_text()))
+        cluster.spawn("cut-off", "node", "run", "--cluster", config_path)
+        wait_until(lambda: is_listening(address), "node 1 had opened its control port")
+        for process in nodes[2:]:
+            process.send_signal(signal.SIGSTOP)
+        command = cluster.spawn("plan", "cluster", "recover")
+        log_path = cluster.scratch_directory / "cut-off.log"
+        wait_until(lambda: "journal_unavailable" in log_path.read_text(), "node 1 coordinated")
+        for process in nodes[2:]:
+            process.send_signal(signal.SIGCONT)
+        command.wait(TIMEOUT)
+        output = (cluster.scratch_directory / "plan.log").read_text()
+        assert re.findall(r"(?m)^(\d) .*present", output) == ["3", "4", "5"]
+
+
 def test_changes_continue_beside_another_user_of_etcd(cluster):
     for index in range(3):
         run_etcdctl(get_etcdctl_options(cluster), "put", "unrelated", str(index))

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <set>
+
 #include "cli/cluster/etcd_config.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/command.h"
@@ -14,6 +16,8 @@ namespace varve::cli {
 namespace {
 
 constexpr Duration node_timeout = 10s;
+constexpr Duration missing_node_timeout = 3s;
+constexpr size_t max_coordinator_count = 4;
 constexpr Duration min_outage_duration = 15s;
 constexpr int max_probe_failure_count = 5;
 constexpr Duration recovery_timeout = 1h;
@@ -25,25 +29,45 @@ struct RecoverArguments {
   bool confirms_forced_recovery = false;
 };
 
-// Returns the control address of the node that responds first.
-Task<Result<std::string>> select_coordinator(Session& session, rpc::RpcClient& rpc) {
-  std::optional<std::string> selected_address;
+struct RecoveryPlan {
+  const node::NodeConfig* coordinator = nullptr;
+  meta::RecoverResponse response;
+
+  size_t count_missing_nodes() const {
+    return std::ranges::count_if(response.journals(),
+                                 [](const auto& journal) { return !journal.loss().empty(); });
+  }
+};
+
+std::vector<const node::NodeConfig*> list_all_nodes(const node::ClusterConfig& config) {
+  std::vector<const node::NodeConfig*> nodes;
+  nodes.reserve(config.nodes.size());
+  for (const node::NodeConfig& node : config.nodes) nodes.push_back(&node);
+  return nodes;
+}
+
+// Returns the one of candidates that responds first.
+Task<Result<const node::NodeConfig*>> select_coordinator(
+    Session& session, std::vector<const node::NodeConfig*> candidates,
+    Duration timeout = node_timeout) {
+  rpc::RpcClient rpc(session.runtime, session.tls, {.cluster_id = session.config.cluster_id});
+  const node::NodeConfig* selected_node = nullptr;
   Status error;
   Condition has_response;
-  const auto ping_node = [&](std::string address) -> Task<> {
-    const Result<Buffer> response = co_await rpc.call(address, rpc::ping_method, {}, node_timeout);
-    if (response.ok() && !selected_address) selected_address = std::move(address);
+  const auto ping_node = [&](const node::NodeConfig* node) -> Task<> {
+    const Result<Buffer> response =
+        co_await rpc.call(node->get_address(node::Service::control), rpc::ping_method, {}, timeout);
+    if (response.ok() && selected_node == nullptr) selected_node = node;
     error.Update(response.status());
     has_response.notify_all();
   };
   TaskGroup pings;
-  for (const node::NodeConfig& node : session.config.nodes)
-    pings.spawn(ping_node(node.get_address(node::Service::control)));
-  while (!selected_address && !pings.empty()) co_await has_response.wait();
-  if (selected_address) co_return *selected_address;
+  for (const node::NodeConfig* node : candidates) pings.spawn(ping_node(node));
+  while (selected_node == nullptr && !pings.empty()) co_await has_response.wait();
+  if (selected_node != nullptr) co_return selected_node;
   co_return make_error(StatusCode::kUnavailable,
                        "none of the {} nodes responds ({}); start them, although etcd is lost",
-                       session.config.nodes.size(), error);
+                       candidates.size(), error);
 }
 
 Task<Status> wait_until_unresponsive(rpc::RpcClient& rpc, std::string address) {
@@ -53,9 +77,11 @@ Task<Status> wait_until_unresponsive(rpc::RpcClient& rpc, std::string address) {
   }
 }
 
-Task<Result<meta::RecoverResponse>> request_recovery(Session& session, RecoverArguments arguments) {
+Task<Result<meta::RecoverResponse>> request_recovery(Session& session,
+                                                     const node::NodeConfig& coordinator,
+                                                     RecoverArguments arguments) {
   rpc::RpcClient rpc(session.runtime, session.tls, {.cluster_id = session.config.cluster_id});
-  VARVE_CO_ASSIGN_OR_RETURN(const std::string address, co_await select_coordinator(session, rpc));
+  const std::string address = coordinator.get_address(node::Service::control);
   meta::RecoverRequest request;
   request.set_is_confirmed(arguments.is_confirmed);
   request.set_is_forced(arguments.is_forced);
@@ -77,17 +103,54 @@ Task<Result<meta::RecoverResponse>> request_recovery(Session& session, RecoverAr
                        *ping_error);
 }
 
+// Changes nothing. A coordinator that is cut off takes the others for missing, so any of those that
+// responds to this command is asked too. Returns the plan with the fewest missing nodes.
+Task<Result<RecoveryPlan>> select_plan(Session& session, bool is_forced) {
+  const RecoverArguments arguments{.is_forced = is_forced};
+  RecoveryPlan best;
+  VARVE_CO_ASSIGN_OR_RETURN(best.coordinator,
+                            co_await select_coordinator(session, list_all_nodes(session.config)));
+  VARVE_CO_ASSIGN_OR_RETURN(best.response,
+                            co_await request_recovery(session, *best.coordinator, arguments));
+  std::set<const node::NodeConfig*> asked_nodes{best.coordinator};
+  while (!best.response.is_etcd_in_use() && asked_nodes.size() < max_coordinator_count) {
+    std::vector<const node::NodeConfig*> candidates;
+    for (const meta::JournalDescription& journal : best.response.journals()) {
+      const node::NodeConfig* node = session.config.find_node(NodeId{journal.node_id()});
+      if (!journal.loss().empty() && node != nullptr && !asked_nodes.contains(node))
+        candidates.push_back(node);
+    }
+    const auto coordinator =
+        co_await select_coordinator(session, std::move(candidates), missing_node_timeout);
+    if (!coordinator.ok()) break;
+    asked_nodes.insert(*coordinator);
+    const auto response = co_await request_recovery(session, **coordinator, arguments);
+    if (!response.ok()) continue;
+    RecoveryPlan plan{*coordinator, *response};
+    if (plan.response.is_etcd_in_use() || plan.count_missing_nodes() < best.count_missing_nodes())
+      best = std::move(plan);
+  }
+  co_return best;
+}
+
+Task<Result<meta::RecoverResponse>> plan_and_request_recovery(Session& session,
+                                                              RecoverArguments arguments) {
+  VARVE_CO_ASSIGN_OR_RETURN(const RecoveryPlan plan,
+                            co_await select_plan(session, arguments.is_forced));
+  if (!arguments.is_confirmed || plan.response.is_etcd_in_use()) co_return plan.response;
+  co_return co_await request_recovery(session, *plan.coordinator, arguments);
+}
+
 // An election or a slow device can make a working etcd miss one probe.
 Task<Status> check_etcd_is_unused(Session& session, bool is_forced = false) {
   MonotonicTime deadline = session.runtime.get_monotonic_time() + min_outage_duration;
   for (int failure_count = 0; session.runtime.get_monotonic_time() < deadline;
        co_await sleep_for(1s)) {
     const Result<meta::RecoverResponse> response =
-        co_await request_recovery(session, {.is_forced = is_forced});
+        co_await plan_and_request_recovery(session, {.is_forced = is_forced});
     if (is_transient_error(response.status()) && ++failure_count <= max_probe_failure_count) {
       // The nodes need not run yet. But the exit of one says nothing about etcd.
-      rpc::RpcClient rpc(session.runtime, session.tls, {.cluster_id = session.config.cluster_id});
-      if (!(co_await select_coordinator(session, rpc)).ok()) break;
+      if (!(co_await select_coordinator(session, list_all_nodes(session.config))).ok()) break;
       deadline = session.runtime.get_monotonic_time() + min_outage_duration;
       continue;
     }
@@ -176,7 +239,7 @@ Task<Status> run_recover(Session& session, const RecoverArguments& arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::RecoverResponse response,
       co_await run_with_progress(arguments.is_confirmed ? "Rebuilding etcd" : "Asking the nodes",
-                                 request_recovery(session, arguments)));
+                                 plan_and_request_recovery(session, arguments)));
   if (!session.is_json) print_journals(response);
   if (!response.refusal().empty()) co_return absl::FailedPreconditionError(response.refusal());
   Json result{{"nodes", convert_journals_to_json(response)},
