@@ -63,6 +63,8 @@ class TwinCluster : public OperationCluster {
           "oldest_valid_attachment_id", "attachment_key", "write_count", "written_bytes"}) {
       differencer.IgnoreField(DiskRecord::descriptor()->FindFieldByName(field));
     }
+    // This upper bound depends on when the layers were merged.
+    differencer.IgnoreField(RestoredState::descriptor()->FindFieldByName("private_bytes"));
     differencer.ReportDifferencesToString(&differences);
     differencer.set_report_ignores(false);
     differencer.set_message_field_comparison(
