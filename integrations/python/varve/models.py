@@ -222,6 +222,7 @@ class Snapshot(TypedDict, total=False):
     created_at: str
     deleted_at: str
     retained_until: str
+    may_be_unordered: bool
 
 
 class GroupMember(TypedDict, total=False):
