@@ -50,6 +50,7 @@ class ChangeJournal {
   // change has begun already, returns its result instead.
   Task<Result<admin::ChangeResponse>> prepare_change(admin::AuditRecord record);
   bool is_running(const admin::ChangeId& id) const;
+  bool has_running_change() const { return !running_keys_.empty(); }
 
   // Oldest first.
   Task<Result<std::vector<admin::AuditRecord>>> read_records();

@@ -37,6 +37,7 @@ class ControlPlane {
                ControlPlaneOptions options);
 
   bool is_controller() const { return controller_.is_active(); }
+  bool has_running_change() const { return journal_.has_running_change(); }
 
   // The caller has authorized the request. peer_name is for the audit log.
   Task<Result<admin::QueryResponse>> run_query(admin::Query query);

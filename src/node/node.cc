@@ -26,6 +26,7 @@ constexpr Duration excluded_device_probe_interval = 1s;
 // Each attempt reads the whole log.
 constexpr Duration max_log_open_interval = 15s;
 constexpr Duration log_stop_timeout = 1s;
+constexpr Duration max_removal_delay = 15s;
 constexpr std::string_view clock_phase = "waiting for the clocks";
 // This many loops fetch blocks as fast as one sends them to its clients.
 constexpr size_t max_sibling_count = 4;
@@ -545,8 +546,14 @@ Task<Status> Node::wait_for_failure() {
   while (true) {
     VARVE_CO_RETURN_IF_ERROR(failure_);
     const meta::NodeRecord* record = membership.find_node(get_id());
-    if (record != nullptr && record->is_removed())
+    if (record != nullptr && record->is_removed()) {
+      // This node may be applying its own removal, which still waits for the metadata journal.
+      const MonotonicTime deadline = runtime.get_monotonic_time() + max_removal_delay;
+      while (control_plane_ && control_plane_->has_running_change() &&
+             runtime.get_monotonic_time() < deadline)
+        co_await sleep_for(membership_retry_delay);
       co_return control::make_removed_node_error(get_id());
+    }
     stalled_directories_ = health_agent_->list_excludable_devices(options_.max_device_stall);
     if (!stalled_directories_.empty()) {
       co_return make_error(StatusCode::kAborted, "the device of '{}' is stalled",

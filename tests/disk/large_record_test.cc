@@ -39,8 +39,14 @@ class LargeRecordCluster : public DiskCluster {
   }
 
   void check_all_disks(const std::string& expected_text) {
-    for (size_t index = 0; index < disk_count; ++index)
-      ASSERT_OK(check_contents(1, get_name(index), expected_text));
+    for (size_t index = 0; index < disk_count; ++index) {
+      // Only the owner accepts the attachment.
+      Status status = absl::AlreadyExistsError("");
+      for (size_t node_index = 1; node_index < node_count && absl::IsAlreadyExists(status);
+           ++node_index)
+        status = check_contents(node_index, get_name(index), expected_text);
+      ASSERT_OK(status);
+    }
   }
 
   std::vector<TestClient> clients;

@@ -132,6 +132,23 @@ class NodeRemovalTest : public testing::TestWithParam<store::BlockLayout>, publi
 
 using RemovalAfterRollbacksTest = testing::TestWithParam<store::BlockLayout>;
 
+TEST_P(NodeRemovalTest, NodeConfirmsItsOwnRemoval) {
+  control::AdminClientOptions options{.cluster_id = cluster_.get_options().cluster_id};
+  for (size_t index = 0; index < cluster_.get_node_count(); ++index) {
+    const auto node = meta::parse_versioned<meta::NodeRecord>(
+        cluster_.get_etcd().get_store().get(meta::get_node_key(static_cast<NodeId>(index + 1))));
+    options.control_addresses.push_back(node->value.control_address());
+    // The journal is slower than the node's watch.
+    cluster_.get_host(index).get_disk().get_options().latency = {20ms, 20ms};
+  }
+  options.first_address_index = 5;
+  control::AdminClient client(cluster_.get_driver(), nullptr, options);
+  admin::Change change;
+  change.set_remove_node(6);
+  EXPECT_OK(cluster_.run(client.apply_change(change)));
+  EXPECT_TRUE(cluster_.run_until([&] { return !cluster_.get_host(5).is_running(); }));
+}
+
 TEST_P(NodeRemovalTest, RemovalOutlastsSlowReadsOfEtcd) {
   const Duration end_time = cluster_.get_time() + 8s;
   cluster_.get_etcd().set_commit_hook([&](const simulator::Host&,

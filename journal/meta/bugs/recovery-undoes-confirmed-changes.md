@@ -8,9 +8,9 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Cause.** Node records are exempt from the wait for the journal. A missing last frame looked like a torn one, which was never acknowledged.
 
-**Fix.** A drain waits for the journal before and after its commit. A removal must free an address for a replacement while too few nodes run, so it takes effect, and then fails unless it is journaled.
+**Fix.** A drain waits for the journal before and after its commit. A removal must free an address for a replacement while too few nodes run, so it takes effect, and then fails unless it is journaled. At first a node that applied its own removal exited during that wait, so it now finishes its running changes first.
 A holder syncs its position to a third file before it acknowledges, and counts as missing if its frames end earlier. Writing that file later would have left a window in which a busy cluster always has an acknowledgement.
 
-**Tests.** `RecoveryUndoesNoConfirmedDrainOrRemoval`, `NodeThatHasLostItsLastFramesCountsAsMissing` and `BitFlipYieldsAnEarlierStateAndIsReported`.
+**Tests.** `RecoveryUndoesNoConfirmedDrainOrRemoval`, `NodeConfirmsItsOwnRemoval`, `NodeThatHasLostItsLastFramesCountsAsMissing` and `BitFlipYieldsAnEarlierStateAndIsReported`.
 
 **Cost.** Each frame takes two syncs instead of one, which every change of etcd waits for; not measured. No read or write of a client does.
