@@ -25,7 +25,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [An evacuated guest kept writing to a multiattach volume](bugs/cinder-evacuation-leaves-a-shared-writer.md) | 2027-01-10 | open |
+| [After an undeletion or a replay through the API, an OpenStack server cannot start](bugs/undeleted-volume-has-no-attachment.md) | 2027-01-10 | open |
 | [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
 | [An attachment and its grant diverged](bugs/attachment-and-grant-diverge.md) | 2027-01-10 | fixed |
 | [A change was applied after its failure had been reported](bugs/change-applied-after-its-failure.md) | 2027-01-10 | fixed |
@@ -33,9 +33,11 @@ Generated by `scripts/index-journal`.
 | [Cinder's cleanup of a failed creation deleted the volume that it had since created](bugs/cinder-cleanup-deletes-the-next-attempt.md) | 2027-01-10 | fixed |
 | [A copying retype dropped the data beyond Cinder's size](bugs/cinder-copy-truncates-a-grown-disk.md) | 2027-01-10 | fixed |
 | [Deleting the target of an interrupted Cinder migration deleted the source's disk](bugs/cinder-deletes-the-source-of-a-migration.md) | 2027-01-10 | fixed |
+| [An evacuated guest kept writing to a multiattach volume](bugs/cinder-evacuation-leaves-a-shared-writer.md) | 2027-01-10 | fixed |
 | [A Cinder group snapshot removed a volume that was being added](bugs/cinder-group-snapshot-drops-a-member.md) | 2027-01-10 | fixed |
 | [Concurrent multiattach operations left a host unfenced, or revoked a used export](bugs/cinder-multiattach-race.md) | 2027-01-10 | fixed |
 | [After a Cinder retype, `varve:time` gave a partial copy](bugs/cinder-retype-hides-history.md) | 2027-01-10 | fixed |
+| [A live migration reused a leftover attachment, which the source's first write revoked](bugs/cinder-reuses-an-older-attachment.md) | 2027-01-10 | fixed |
 | [A Cinder snapshot whose creation was interrupted gave the volume's present state](bugs/cinder-snapshot-without-location.md) | 2027-01-10 | fixed |
 | [Deleting a stale Cinder volume deleted another volume's disk of the same name](bugs/cinder-stale-volume-deletes-a-reused-name.md) | 2027-01-10 | fixed |
 | [A command fails over a very slow link although its fold later completes](bugs/command-fails-before-put-timeouts-have-grown.md) | 2027-01-09 | fixed |
@@ -50,6 +52,7 @@ Generated by `scripts/index-journal`.
 | [A replay whose node failed did not say that it was partial](bugs/failed-node-hides-partial-replay.md) | 2027-01-10 | fixed |
 | [SIGTERM did not end `restore-many` during an outage of etcd](bugs/interrupted-restore-many-waits-for-etcd.md) | 2027-01-09 | fixed |
 | [A move by the balancer made the health `degraded`](bugs/move-degrades-health.md) | 2027-01-10 | fixed |
+| [Nova's lookup gave a detached server another server's attachment](bugs/nova-adopts-another-attachment.md) | 2027-01-10 | fixed |
 | [An older node ignored a command's new options](bugs/older-node-ignores-options.md) | 2027-01-10 | fixed |
 | [An outage ends when one of its three nodes is removed](bugs/outage-with-a-removed-node.md) | 2027-01-09 | fixed |
 | [A paused node finished a change after its command had failed](bugs/paused-coordinator.md) | 2027-01-09 | fixed |
@@ -90,6 +93,7 @@ Generated by `scripts/index-journal`.
 | [A node dropped the role `store` while it held fragments](bugs/store-role-dropped-with-fragments.md) | 2027-01-09 | fixed |
 | [A successful response had made-up zeros, or lacked the new export names](bugs/success-with-empty-result.md) | 2027-01-10 | fixed |
 | [A suspended restore command restored again a day later](bugs/suspended-command-restores-again.md) | 2027-01-10 | fixed |
+| [A suspended Python client restored a second time](bugs/suspended-python-client-restores-again.md) | 2027-01-10 | fixed |
 | [A tenant within its quotas filled etcd](bugs/tenant-fills-etcd.md) | 2027-01-10 | fixed |
 | [Failed folds and restored copies in clusters with older nodes (no loss)](bugs/unexplained-errors-in-mixed-clusters.md) | 2027-01-09 | fixed |
 | [A rolling upgrade waited for a check that needs the upgrade](bugs/upgrade-waits-for-reference-check.md) | 2027-01-10 | fixed |

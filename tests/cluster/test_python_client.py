@@ -9,6 +9,7 @@ import re
 import socket
 import sys
 import threading
+import time
 import typing
 
 import pytest
@@ -233,6 +234,16 @@ def test_token_that_ends_after_a_change_has_begun_gives_no_final_error(first_res
             create_client(url).delete_project("a")
         with pytest.raises(varve.ApiError, match="expired"):
             create_client(url).delete_project("a")
+
+
+def test_retry_after_the_keys_lifetime_applies_nothing(cluster, monkeypatch):
+    client = create_client(cluster.api_urls)
+    start_time_ns = time.time_ns() - 3601 * 10**9
+    monkeypatch.setattr("time.time_ns", lambda: start_time_ns)
+    with (serve_requests(lambda request: None) as url,
+          pytest.raises(varve.ApiError, match="may have been applied")):
+        create_client([url, *cluster.api_urls]).create_project("suspended")
+    client.create_project("suspended")
 
 
 def test_timeouts_name_each_endpoint_and_the_operation():

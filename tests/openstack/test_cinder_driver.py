@@ -1,6 +1,7 @@
 """The driver with Cinder's objects and database. Each test makes the calls of Cinder's manager in
 the order of a race or an interruption."""
 
+import json
 import uuid
 
 import pytest
@@ -194,13 +195,57 @@ def test_one_of_a_hosts_servers_is_fenced_alone(tenant, shared_volume):
     assert list_attachment_ids(tenant, shared_volume) == expected_ids
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore replaces the attachments")
 def test_one_of_a_hosts_servers_is_fenced_alone_after_a_restore(tenant, shared_volume):
     rows = [tenant.connect_attachment(shared_volume) for _ in range(2)]
     tenant.project.restore_disk(shared_volume.name, sequence=0, in_place=True, force=True)
     tenant.terminate_connection(shared_volume, rows[0])
     attachments = tenant.project.list_attachments(shared_volume.name)
     assert [attachment["state"] for attachment in attachments].count("valid") == 1
+
+
+def look_up_export_name(data):
+    return run_program("python3", "-c", """
+import json, sys, types
+from nova import objects
+objects.register_all()
+from varve.openstack.nova_driver import VarveVolumeDriver
+data = json.loads(sys.argv[1])
+VarveVolumeDriver(None).connect_volume({"data": data}, types.SimpleNamespace(task_state=None))
+print(data["export_name"])
+""", json.dumps(data)).stdout.strip()
+
+
+def test_nova_follows_a_restore_but_takes_no_other_servers_attachment(tenant):
+    volume = tenant.create_volume()
+    former_data = tenant.driver.initialize_connection(volume, {"host": "compute-1"})["data"]
+    tenant.driver.terminate_connection(volume, None)
+    data = tenant.driver.initialize_connection(volume, {"host": "compute-1"})["data"]
+    tenant.project.restore_disk(volume.name, sequence=0, in_place=True, force=True)
+    (attachment,) = tenant.project.list_attachments(volume.name)
+    assert look_up_export_name(data) == attachment["export_name"] != data["export_name"]
+    assert look_up_export_name(former_data) == former_data["export_name"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing replaces the attachment")
+def test_stopped_server_has_a_valid_attachment_after_an_undeletion(tenant):
+    volume = tenant.create_volume()
+    tenant.connect_attachment(volume)
+    tenant.project.delete_disk(volume.name)
+    tenant.project.undelete_disk(volume.name)
+    tenant.project.restore_disk(volume.name, sequence=0, in_place=True)
+    assert [entry["state"] for entry in tenant.project.list_attachments(volume.name)] == ["valid"]
+
+
+def test_destination_of_a_migration_gets_the_newest_attachment(tenant):
+    volume = tenant.create_volume()
+    tenant.initialize_connection(volume, "compute-2")  # Cinder has timed out, and has no row.
+    tenant.connect_attachment(volume)
+    for _ in range(2):
+        data = tenant.driver.initialize_connection(volume, {"host": "compute-2"})["data"]
+        attachments = tenant.project.list_attachments(volume.name)
+        assert [entry["export_name"] for entry in attachments][2:] == [data["export_name"]]
+    data = tenant.driver.initialize_connection(volume, {"host": "compute-1"})["data"]
+    assert data["export_name"] == attachments[1]["export_name"]
 
 
 def test_cleanup_of_a_rescheduled_creation_keeps_the_disk_of_the_next_attempt(tenant):

@@ -150,6 +150,7 @@ class ChangedDisk(TypedDict, total=False):
 
 class Attachment(TypedDict, total=False):
     id: str
+    first_id: str
     export_name: str
     host: str
     state: str

@@ -149,6 +149,7 @@ class Transport:
         deadline = time.monotonic() + self._retry_timeout_seconds
         delays = _generate_delays()
         may_be_applied = False
+        start_time_ns = time.time_ns()
         while True:
             failures = []
             untrusted_count = 0
@@ -157,6 +158,8 @@ class Transport:
             for offset in range(len(self._endpoints)):
                 index = (first_index + offset) % len(self._endpoints)
                 endpoint = self._endpoints[index]
+                if may_be_applied:  # This process may have been suspended since then.
+                    headers = {**headers, "Varve-First-Sent-Ns": str(start_time_ns)}
                 try:
                     response = self._send_once(endpoint, method, path, headers, body)
                 except (OSError, http.client.HTTPException) as error:

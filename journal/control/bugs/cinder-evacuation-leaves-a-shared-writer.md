@@ -1,6 +1,6 @@
 # An evacuated guest kept writing to a multiattach volume
 
-Date: 2027-01-10. Commit: c9a4ca6. Status: open.
+Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Found by** a model testing the OpenStack drivers.
 
@@ -8,8 +8,8 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: open.
 
 **Cause.** All servers of a host shared one named attachment.
 
-**Fix.** On a shared disk, each of Cinder's attachments has its own, whose id is in its connector. **Still open** after a restore in place, which issues new attachments without saying which replaces which: the host is then fenced only with its last server.
+**Fix.** On a shared disk, each of Cinder's attachments has its own, whose id is in its connector. [`first_id`](nova-adopts-another-attachment.md) finds it after a restore in place.
 
-**Tests.** `test_one_of_a_hosts_servers_is_fenced_alone`; `test_one_of_a_hosts_servers_is_fenced_alone_after_a_restore` is expected to fail.
+**Tests.** `test_one_of_a_hosts_servers_is_fenced_alone`, `test_one_of_a_hosts_servers_is_fenced_alone_after_a_restore`.
 
 **Cost.** Attachments from before the upgrade stay shared until they are made again.

@@ -9,6 +9,7 @@
 #include "api/openapi.h"
 #include "api/router.h"
 #include "api/service/operation_starter.h"
+#include "api/service/request_fields.h"
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
@@ -209,6 +210,17 @@ class ApiServer::Pipeline {
     co_return http::Response{.body = format_json(convert_operation(id, *endpoint, operation))};
   }
 
+  // A key's record expires after an hour, and a repetition would then be applied again.
+  static Status check_key_age(const Call& call) {
+    constexpr Duration max_age = 50min;
+    VARVE_ASSIGN_OR_RETURN(const WallTime first_time, get_header_time(call, "Varve-First-Sent-Ns"));
+    if (call.backend.context.get_cluster_time().wall_time - first_time <= max_age) return {};
+    return make_error(
+        StatusCode::kUnknown,
+        "the request was first sent at {}, over {} ago, and may have been applied then",
+        format_time(first_time), format_duration(max_age));
+  }
+
   // The keys of a project's tokens cannot meet those of the cluster's administrator.
   Result<std::string> choose_operation_id(const Exchange& exchange) const {
     const std::string* key = exchange.call.http_request.find_header("idempotency-key");
@@ -219,6 +231,7 @@ class ApiServer::Pipeline {
       return make_field_error("Idempotency-Key",
                               fmt::format("expected 1 to {} bytes", max_idempotency_key_size));
     }
+    VARVE_RETURN_IF_ERROR(check_key_age(exchange.call));
     return hash_text(fmt::format("{} {}", exchange.call.principal.is_operator(), *key));
   }
 

@@ -30,8 +30,9 @@ Task<Status> list_attachments(const Call& call, const v1::DiskRequest& request,
   VARVE_CO_ASSIGN_OR_RETURN(const auto report,
                             co_await query_attachments(call.backend.run_query, name));
   for (const disk::AttachmentReport::Named& named : report.named_attachments()) {
-    *response.add_attachments() =
+    v1::Attachment& entry = *response.add_attachments() =
         present_attachment(named.export_name(), named.host(), named.is_revoked());
+    if (named.first_id() != 0) entry.set_first_id(fmt::format("{:x}", named.first_id()));
   }
   co_return Status();
 }

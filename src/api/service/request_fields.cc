@@ -14,20 +14,13 @@ namespace {
 
 constexpr uint32_t default_page_size = 100;
 
-// The instant from which a relative time counts. A client states it, so that no retry moves it.
-Result<WallTime> get_reference_time(const Call& call) {
-  const std::string* header = call.http_request.find_header("varve-time-ns");
-  if (header == nullptr) return call.backend.context.get_cluster_time().wall_time;
-  int64_t time_ns = 0;
-  if (!absl::SimpleAtoi(*header, &time_ns) || time_ns < 0)
-    return make_field_error("Varve-Time-Ns", "expected the nanoseconds since 1970");
-  return WallTime(Duration(time_ns));
-}
+// A client states the instant from which a relative time counts, so that no retry moves it.
+constexpr std::string_view reference_time_header = "Varve-Time-Ns";
 
 Result<admin::Version> parse_source(const Call& call, const std::string& text) {
   const size_t point_index = std::min(text.find('@'), text.size());
   const std::string name = make_scoped_name(call.project_name, text.substr(0, point_index));
-  VARVE_ASSIGN_OR_RETURN(const WallTime now, get_reference_time(call));
+  VARVE_ASSIGN_OR_RETURN(const WallTime now, get_header_time(call, reference_time_header));
   VARVE_ASSIGN_OR_RETURN(const disk::DiskVersion parsed,
                          disk::parse_disk_version(name + text.substr(point_index), now));
   admin::Version version;
@@ -43,8 +36,18 @@ Result<admin::Version> parse_source(const Call& call, const std::string& text) {
 
 }  // namespace
 
+Result<WallTime> get_header_time(const Call& call, std::string_view name) {
+  const std::string* header =
+      call.http_request.find_header(absl::AsciiStrToLower(std::string(name)));
+  if (header == nullptr) return call.backend.context.get_cluster_time().wall_time;
+  int64_t time_ns = 0;
+  if (!absl::SimpleAtoi(*header, &time_ns) || time_ns < 0)
+    return make_field_error(name, "expected the nanoseconds since 1970");
+  return WallTime(Duration(time_ns));
+}
+
 Result<int64_t> convert_time(const Call& call, std::string_view field, std::string_view text) {
-  VARVE_ASSIGN_OR_RETURN(const WallTime now, get_reference_time(call));
+  VARVE_ASSIGN_OR_RETURN(const WallTime now, get_header_time(call, reference_time_header));
   const Result<WallTime> time = parse_time(text, now);
   if (!time.ok()) return make_field_error(field, std::string(time.status().message()));
   return time->time_since_epoch().count();

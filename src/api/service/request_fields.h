@@ -7,6 +7,9 @@
 // Converts the fields that several requests of the HTTP API have. Each error names its field.
 namespace varve::api {
 
+// The time in the header name, in nanoseconds since 1970, or the cluster's if that is absent.
+Result<WallTime> get_header_time(const Call& call, std::string_view name);
+
 Result<int64_t> convert_time(const Call& call, std::string_view field, std::string_view text);
 // Refuses more than one field of point, and none if is_required. prefix precedes their names.
 Result<admin::Point> convert_point(const Call& call, const v1::Point& point, bool is_required,

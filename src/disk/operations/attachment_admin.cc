@@ -167,6 +167,7 @@ Task<Result<AttachmentReport>> report_attachments(DiskServer& server, std::strin
       entry.set_export_name(
           exports::AttachmentName{record.name(), DiskId{record.id()}, id}.format());
       entry.set_host(named.host());
+      entry.set_first_id(named.first_id());
       entry.set_is_revoked(id < fence->oldest_valid_id);
     }
     if (fence->last_refusal.time_ns() != 0) *report.mutable_last_refusal() = fence->last_refusal;

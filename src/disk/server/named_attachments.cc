@@ -69,6 +69,7 @@ Task<Status> attach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Att
   DiskRecord record = disk.record.value;
   NamedAttachment named;
   named.set_id(get_value(disk.attachments.allocate_id()));
+  named.set_first_id(named.id());
   named.set_host(request.host());
   named.set_has_made_grant(request.makes_grant() || !grant.mutations.empty());
   for (const NamedAttachment& other : record.named_attachments()) {

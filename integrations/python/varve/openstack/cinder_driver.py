@@ -381,20 +381,18 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
                 "retype it to a type with the extra spec multiattach")
         token = self._ensure_lookup_token(disk.project)
         with self._lock_users(volume) as users:
-            if is_shared:  # One of a host's servers can then be fenced alone.
-                attachment = disk.project.create_attachment(disk.name, connector["host"])
-                export_name = attachment["export_name"]
-                connector[_ATTACHMENT_KEY] = attachment["id"]
-            else:
-                export_name = disk.attach_host(connector["host"])
+            attachment = disk.attach_host(connector["host"], users.has_host(connector["host"]))
+            if is_shared:
+                connector[_ATTACHMENT_KEY] = attachment.get("first_id", attachment["id"])
             users.add_user(connector)
         return {"driver_volume_type": PROTOCOL, "data": {
-            "export_name": export_name, "socket_path": self.configuration.varve_gateway_socket,
+            "export_name": attachment["export_name"],
+            "socket_path": self.configuration.varve_gateway_socket,
             "volume_id": volume.id, "discard": True, "cacheable": False,
             # With these, Nova looks up the export name that a restore has issued.
             "project": disk.project.name, "disk": disk.name, "host": connector["host"],
             "api_urls": self.configuration.varve_api_urls, "auth_token": token,
-            "ca_certificate": self._ca_certificate}}
+            "ca_certificate": self._ca_certificate, "first_id": attachment.get("first_id")}}
 
     def _ensure_lookup_token(self, project: ProjectClient) -> str:
         """Returns the secret of a viewer's token, which Cinder's database keeps by its name."""
@@ -415,9 +413,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
             disk = self._locate_disk(volume)
             if connector and users.remove_user(connector):
                 if _ATTACHMENT_KEY in connector:
-                    with contextlib.suppress(NotFoundError):  # A restore has replaced it.
-                        disk.project.delete_attachment(disk.name, connector[_ATTACHMENT_KEY],
-                                                       force=True)
+                    disk.delete_attachment(connector[_ATTACHMENT_KEY])
                 return True
             disk.detach_host(connector["host"] if connector else None)
         return False

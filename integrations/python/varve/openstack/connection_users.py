@@ -32,6 +32,9 @@ class ConnectionUsers:
                 row.connector = {**row.connector, _ID_KEY: uuid.uuid4().hex}
                 row.save()
 
+    def has_host(self, host: str) -> bool:
+        return any(row.connector and row.connector.get("host") == host for row in self._rows)
+
     def add_user(self, connector: MutableMapping[str, Any]) -> None:
         """Cinder then stores connector, with its id, in one of the rows."""
         connection_id = connector[_ID_KEY] = uuid.uuid4().hex

@@ -5,6 +5,7 @@ import dataclasses
 from collections.abc import Iterator
 
 from varve import NotFoundError, ProjectClient
+from varve.models import Attachment
 from varve.openstack.export_file import ExportFile
 
 
@@ -20,17 +21,33 @@ class DiskHandle:
         if self.project.get_disk(self.name)["size_bytes"] < size_bytes:
             self.project.update_disk(self.name, size_bytes=size_bytes)
 
-    def attach_host(self, host: str) -> str:
-        """Returns the export name of the host's one valid attachment."""
+    def attach_host(self, host: str, has_user: bool = False) -> Attachment:
+        """has_user says that a server of host may be using its attachment."""
         attachments = [attachment for attachment in self.project.list_attachments(self.name)
                        if attachment["state"] == "valid"]
-        for attachment in attachments:
-            if attachment["host"] == host:
-                return attachment["export_name"]
+        # On a shared disk, each user gets its own, so that it can be fenced alone.
+        is_shared = self.project.get_disk(self.name)["shared"]
+        # The first write on a newer attachment would revoke an older one that was left over.
+        for attachment in reversed(attachments if has_user else attachments[-1:]):
+            if attachment["host"] == host and not is_shared:
+                return attachment
         # Cinder attaches an unshared volume to a second host only to move its instance. The first
         # write there revokes the source's attachment, which stays valid if the move fails earlier.
-        is_migration = bool(attachments) and not self.project.get_disk(self.name)["shared"]
-        return self.project.create_attachment(self.name, host, migrate=is_migration)["export_name"]
+        created = self.project.create_attachment(self.name, host,
+                                                 migrate=bool(attachments) and not is_shared)
+        return self.find_attachment(created["id"]) or created
+
+    def find_attachment(self, attachment_id: str) -> Attachment | None:
+        """Also finds the attachment with which restores have replaced it."""
+        for attachment in self.project.list_attachments(self.name):
+            if attachment_id in (attachment["id"], attachment.get("first_id")):
+                return attachment
+        return None
+
+    def delete_attachment(self, attachment_id: str) -> None:
+        while attachment := self.find_attachment(attachment_id):
+            with contextlib.suppress(NotFoundError):  # A concurrent restore has replaced it.
+                self.project.delete_attachment(self.name, attachment["id"], force=True)
 
     def detach_host(self, host: str | None) -> None:
         """Fences host, or every host if it is None."""
@@ -48,7 +65,7 @@ class DiskHandle:
 
     @contextlib.contextmanager
     def open_export(self, host: str, socket_path: str) -> Iterator[ExportFile]:
-        export_name = self.attach_host(host)
+        export_name = self.attach_host(host)["export_name"]
         try:
             with ExportFile(socket_path, export_name) as export_file:
                 yield export_file
