@@ -42,6 +42,7 @@ Generated by `scripts/index-journal`.
 | [The scheduled run with a stall limit](measurements/stall-limit.md) | 2027-01-10 | recorded |
 | [Stalls in two fault runs](measurements/stalls-in-fault-runs.md) | 2027-01-09 | recorded |
 | [A tenant retests the history quota and the errors of a full cluster](measurements/tenant-retest-of-two-fixes.md) | 2027-01-10 | recorded |
+| [Three independent tests of c9a4ca6](measurements/three-independent-tests-of-c9a4ca6.md) | 2027-01-10 | recorded |
 | [Independent check](measurements/independent-check.md) | 2027-01-08 | superseded |
 
 ## Bugs
