@@ -57,4 +57,5 @@ Generated by `scripts/index-journal`.
 | [A node with another node's directory waited for ever, and blamed etcd](bugs/reused-directory-blames-etcd.md) | 2027-01-09 | fixed |
 | [One slow sample put a starting clock 0.3 s off](bugs/slow-sample-sets-start-time.md) | 2027-01-09 | fixed |
 | [A former owner whose clock stopped served a stale read](bugs/stale-read-after-stopped-clock.md) | 2027-01-09 | fixed |
+| [A node with a stalled log device never restarted after a recovery](bugs/stalled-device-blocks-restart-after-recovery.md) | 2027-01-10 | fixed |
 | [One wrong clock kept three of five nodes from starting](bugs/wrong-clock-blocks-start.md) | 2027-01-09 | fixed |

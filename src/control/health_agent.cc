@@ -102,18 +102,25 @@ bool HealthAgent::can_restart_node() const {
   return std::ranges::none_of(reports, blocks_restart) && std::ranges::any_of(reports, is_usable);
 }
 
-std::vector<std::string> HealthAgent::list_excludable_devices(Duration min_stall_duration) const {
+std::vector<std::string> HealthAgent::list_stalled_devices() const {
   std::vector<std::string> directories;
-  bool has_long_stall = false;
   bool has_working_store_device = false;
   for (const health::DeviceReport& device : devices_.get_reports()) {
     has_working_store_device |= device.has_store() && health::is_device_working(device);
-    if (!health::is_device_stalled(device) || !device.error().empty()) continue;
-    directories.push_back(device.directory());
-    has_long_stall |= device.has_store() && Duration(device.pending_ns()) >= min_stall_duration;
+    if (health::is_device_stalled(device) && device.error().empty())
+      directories.push_back(device.directory());
   }
-  if (!has_long_stall || !has_working_store_device) directories.clear();
+  if (!has_working_store_device) directories.clear();
   return directories;
+}
+
+std::vector<std::string> HealthAgent::list_excludable_devices(Duration min_stall_duration) const {
+  const auto has_long_stall = [&](const health::DeviceReport& device) {
+    return device.has_store() && health::is_device_stalled(device) && device.error().empty() &&
+           Duration(device.pending_ns()) >= min_stall_duration;
+  };
+  if (std::ranges::none_of(devices_.get_reports(), has_long_stall)) return {};
+  return list_stalled_devices();
 }
 
 Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(

@@ -31,6 +31,8 @@ class HealthAgent {
   Status get_probe_error() const;
   // A node starts without any failed device, as long as another works.
   bool can_restart_node() const;
+  // Returns the directories of all stalled devices, if one that has a part of the store works.
+  std::vector<std::string> list_stalled_devices() const;
   // Returns the directories of all stalled devices, if one that has a part of the store has been
   // stalled for min_stall_duration and another such device works.
   std::vector<std::string> list_excludable_devices(Duration min_stall_duration) const;

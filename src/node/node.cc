@@ -26,6 +26,8 @@ constexpr Duration excluded_device_probe_interval = 1s;
 // Each attempt reads the whole log.
 constexpr Duration max_log_open_interval = 15s;
 constexpr Duration log_stop_timeout = 1s;
+// A change of the store's devices is expensive, so a device that is only slow is waited for.
+constexpr Duration max_stall_before_restart = 20s;
 constexpr Duration max_removal_delay = 15s;
 constexpr std::string_view clock_phase = "waiting for the clocks";
 // This many loops fetch blocks as fast as one sends them to its clients.
@@ -272,6 +274,18 @@ Task<Status> Node::listen_and_join_etcd() {
 
 Task<Status> Node::watch_for_recovery() {
   const Status status = co_await metadata_journal_->watch_for_recovery();
+  // An ordinary restart would wait for a stalled device, while the node has no etcd.
+  Runtime& runtime = control_loop_.get_runtime();
+  const MonotonicTime deadline = runtime.get_monotonic_time() + max_stall_before_restart;
+  while (options_.max_device_stall != Duration::max()) {
+    std::vector<std::string> directories = health_agent_->list_stalled_devices();
+    if (directories.empty()) break;
+    if (runtime.get_monotonic_time() >= deadline) {
+      stalled_directories_ = std::move(directories);
+      co_return status;
+    }
+    co_await sleep_for(excluded_device_probe_interval);
+  }
   if (!log_loop_) co_return status;
   const auto stop_log = [this]() -> Task<Result<log::LogHandover>> {
     is_log_stopped_ = true;

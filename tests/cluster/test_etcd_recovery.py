@@ -18,6 +18,7 @@ from local_cluster import (BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, is_listening, 
                            wait_until)
 from nbd_client import read_export
 from secured_cluster import NODE_COUNT, SecuredCluster
+from test_device_faults import add_device, needs_mounts, set_lost_after, wait_for_reason
 from test_etcd_rollback import (check_refusal, get_etcdctl_options, kill_nodes, read_status,
                                 run_restored_etcd, save_snapshot, write_disk)
 from test_foreign_etcd import kill_member
@@ -100,6 +101,23 @@ def test_older_snapshot_is_recovered_in_place(cluster):
         cluster.run("cluster", "recover", "--yes")
         cluster.wait_until_healthy()
         assert read_export(cluster.nodes[2].address, "web") == contents
+
+
+@needs_mounts
+def test_node_with_a_stalled_log_device_restarts_without_it(cluster):
+    members = cluster.get_status()["etcd_members"]
+    with add_device(cluster, is_first=True) as device:
+        set_lost_after(cluster, "1h")  # The stall alone restarts no node.
+        cluster.wait_until_healthy()
+        cluster.nodes[1].is_killed = True  # By its successor.
+        run_program("fsfreeze", "--freeze", device.mount_point)
+        lose_etcd(members)
+        cluster.run("cluster", "reset-etcd")
+        cluster.run("cluster", "recover", "--yes")
+        wait_for_reason(cluster, "has stalled and is not used")
+        wait_until(lambda: cluster.get_status()["nodes"][0]["state"] == "up", "node 1 was up")
+        run_program("fsfreeze", "--unfreeze", device.mount_point)
+        cluster.wait_until_healthy()
 
 
 def test_former_members_that_return_change_nothing(cluster):

@@ -11,6 +11,7 @@ namespace {
 
 constexpr Duration poll_interval = 500ms;
 constexpr Duration etcd_probe_timeout = 2s;
+constexpr Duration seal_timeout = 5s;
 constexpr size_t page_size = mebibyte;
 
 }  // namespace
@@ -72,8 +73,12 @@ Task<Status> MetadataJournal::raise_seal(Seal seal) {
 Task<Status> MetadataJournal::prepare_restart(RecoveryCount count) {
   const Seal seal{count};
   for (bool has_failed = false;; has_failed = true) {
-    const Status status = co_await raise_seal(seal);
+    const Status status = co_await run_with_timeout(seal_timeout, raise_seal(seal));
     if (status.ok()) break;
+    // The next process takes the count from any directory, and can start without the first.
+    if (co_await save_seal_copies(services_.runtime.get_file_system(), data_directories_,
+                                  sealed_count_))
+      break;
     if (!has_failed) spdlog::error("event=recovery_count_unsaved error=\"{}\"", status);
     co_await sleep_for(poll_interval);
   }

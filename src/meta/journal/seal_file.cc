@@ -3,12 +3,15 @@
 #include "base/checksum.h"
 #include "base/encoding.h"
 #include "meta/journal/journal_file.h"
+#include "runtime/combinators.h"
 
 namespace varve::meta {
 namespace {
 
 constexpr uint32_t seal_magic = 0x534d5256;  // "VRMS"
 constexpr uint32_t seal_version = 1;
+// A stalled device must not keep the node from a recovery.
+constexpr Duration copy_timeout = 3s;
 
 // It lies within one sector, so a power loss leaves the old or the new one.
 struct SealRecord {
@@ -76,11 +79,20 @@ Task<Seal> load_seal(FileSystem& file_system, std::vector<std::string> data_dire
 Task<Status> save_seal(FileSystem& file_system, std::vector<std::string> data_directories,
                        Seal seal) {
   VARVE_CO_RETURN_IF_ERROR(co_await write_seal(file_system, data_directories.front(), seal));
-  // A directory that becomes the first, after the loss of that one, lacks the journal.
-  seal.has_joined = false;
-  for (size_t index = 1; index < data_directories.size(); ++index)
-    (co_await write_seal(file_system, data_directories[index], seal)).IgnoreError();
+  co_await save_seal_copies(file_system, std::move(data_directories), seal.recovery_count);
   co_return Status();
+}
+
+Task<bool> save_seal_copies(FileSystem& file_system, std::vector<std::string> data_directories,
+                            RecoveryCount count) {
+  // A directory that becomes the first, after the loss of that one, lacks the journal.
+  const Seal seal{count, /*has_joined=*/false};
+  std::vector<Task<Status>> writes;
+  for (size_t index = 1; index < data_directories.size(); ++index)
+    writes.push_back(
+        run_with_timeout(copy_timeout, write_seal(file_system, data_directories[index], seal)));
+  const std::vector<Status> statuses = co_await wait_for_all(std::move(writes));
+  co_return std::ranges::any_of(statuses, &Status::ok);
 }
 
 }  // namespace varve::meta

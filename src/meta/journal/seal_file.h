@@ -25,5 +25,8 @@ Task<Seal> load_seal(FileSystem& file_system, std::vector<std::string> data_dire
 // Fails unless the first directory has synced seal. The others get a copy if they work.
 Task<Status> save_seal(FileSystem& file_system, std::vector<std::string> data_directories,
                        Seal seal);
+// Writes only the others. Returns true if any has synced count.
+Task<bool> save_seal_copies(FileSystem& file_system, std::vector<std::string> data_directories,
+                            RecoveryCount count);
 
 }  // namespace varve::meta
