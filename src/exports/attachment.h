@@ -33,6 +33,7 @@ struct ExportInfo {
   std::optional<uint64_t> last_request_number;
   uint64_t resumption_secret = 0;  // A resumption or a join must present it.
   bool has_floors = false;         // The methods of Attachment that concern floors have an effect.
+  bool has_floor_frames = false;   // On a channel, a refresh can pass the requests that wait.
 };
 
 struct WriteRequest {

@@ -54,6 +54,7 @@ Status parse_chunk_payload(ByteReader reader, OwnerReply& reply) {
 OwnerConnection::OwnerConnection(nbd::OpenedExport opened)
     : channel_(*opened.channel),
       has_floors_(opened.info.has_floors),
+      has_floor_frames_(opened.info.has_floor_frames),
       connection_(std::move(opened.connection)) {
   channel_.set_sink(this);
   channel_.open_window();

@@ -40,6 +40,7 @@ class OwnerConnection final : private nbd::ChannelSink {
 
   nbd::Channel& get_channel() const { return channel_; }
   bool has_floors() const { return has_floors_; }
+  bool has_floor_frames() const { return has_floor_frames_; }
   // With null, the replies to the former listener's requests are discarded.
   void set_listener(Listener* listener);
 
@@ -66,6 +67,7 @@ class OwnerConnection final : private nbd::ChannelSink {
   nbd::Channel& channel_;
   Listener* listener_ = nullptr;
   const bool has_floors_;
+  const bool has_floor_frames_;
   // Of the read whose data is arriving. It is discarded if there is no destination.
   size_t missing_data_size_ = 0;
   std::span<const MutableByteSpan> data_destinations_;

@@ -1,5 +1,7 @@
 #include "gateway/request_forwarder.h"
 
+#include "base/safety_rule.h"
+
 namespace varve::gateway {
 namespace {
 
@@ -10,7 +12,7 @@ using nbd::NbdCommand;
 constexpr uint64_t max_held_size = 64 * kibibyte;
 constexpr Duration burst_duration = 20ms;
 // The cookie of a write is its number, which is below this.
-constexpr uint64_t first_query_cookie = uint64_t{1} << 63;
+constexpr uint64_t first_query_cookie = nbd::first_floor_request_cookie;
 
 uint32_t get_payload_size(const ClientRequest& request) {
   return request.command == NbdCommand::write ? request.length : 0;
@@ -135,10 +137,21 @@ uint32_t RequestForwarder::submit_query(const ClientRequest& request) {
   const MonotonicTime now = runtime_.get_monotonic_time();
   queries_[slot_index] = {.request = request, .start_time = now, .is_pending = true};
   ++query_count_;
-  unsent_slot_indexes_.push_back(slot_index);
+  queue_query(slot_index);
   update_route(now);
   request_output();
   return slot_index;
+}
+
+// In the order of the requests, a refresh would wait for this disk's rate limit.
+void RequestForwarder::queue_query(uint32_t slot_index) {
+  PendingQuery& query = queries_[slot_index];
+  if (query.request.command != NbdCommand::varve_refresh_floor || !is_connection_usable_ ||
+      !connection_->has_floor_frames() || !is_rule_enforced("gateway.refresh_passes_requests")) {
+    return unsent_slot_indexes_.push_back(slot_index);
+  }
+  query.is_sent = true;
+  connection_->get_channel().request_floor(slot_index);
 }
 
 // An owner without floors refuses the command.
@@ -313,8 +326,7 @@ void RequestForwarder::use_connection(nbd::OpenedExport opened) {
   }
   std::ranges::sort(slot_indexes_by_number);
   unsent_slot_indexes_ = {};
-  for (const auto& [number, slot_index] : slot_indexes_by_number)
-    unsent_slot_indexes_.push_back(slot_index);
+  for (const auto& [number, slot_index] : slot_indexes_by_number) queue_query(slot_index);
   if (get_pending_count() > 0) request_output();
 }
 

@@ -74,6 +74,7 @@ class RequestForwarder final : private OwnerConnection::Listener {
   void submit_write(const ClientRequest& request);
   // Returns the index of the query's slot.
   uint32_t submit_query(const ClientRequest& request);
+  void queue_query(uint32_t slot_index);
   Task<> wait_for_floor_refresh();
   Task<exports::Floor> read_floor();
   void update_route(MonotonicTime now);

@@ -15,6 +15,8 @@ constexpr Duration max_credit_delay = 10ms;
 // Below the largest value of a frame.
 constexpr size_t max_grant_size = 15 * mebibyte;
 constexpr Duration close_delay = 100ms;
+// A gateway has one pending.
+constexpr size_t max_floor_request_count = 16;
 
 }  // namespace
 
@@ -238,6 +240,13 @@ Task<Status> Channel::forward_confirmations(std::function<Task<Status>()> confir
   }
 }
 
+Task<uint32_t> Channel::receive_floor_request() {
+  while (floor_requests_.empty()) co_await has_floor_request_.wait();
+  const uint32_t value = floor_requests_.front();
+  floor_requests_.erase(floor_requests_.begin());
+  co_return value;
+}
+
 Status Channel::handle_control_frame(const FrameHeader& frame) {
   switch (frame.type) {
     case FrameType::credit:
@@ -260,6 +269,15 @@ Status Channel::handle_control_frame(const FrameHeader& frame) {
       ++(frame.type == FrameType::confirmation ? received_confirmation_count_
                                                : pending_confirmation_count_);
       has_confirmation_changed_.notify_all();
+      return {};
+    case FrameType::floor_request:
+      // A relay's connection also carries other clients, so only this channel fails.
+      if (floor_requests_.size() == max_floor_request_count) {
+        shutdown();
+        return {};
+      }
+      floor_requests_.push_back(frame.value);
+      has_floor_request_.notify_all();
       return {};
     default:
       return make_error(StatusCode::kInvalidArgument, "unknown frame type={}", frame.type);

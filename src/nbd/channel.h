@@ -93,6 +93,10 @@ class Channel final : public Socket, public ListHook {
   // The other side of confirm_peer: responds to each request after confirm_client has succeeded.
   // Returns its first error.
   Task<Status> forward_confirmations(std::function<Task<Status>()> confirm_client);
+  // Asks for a refresh of the floor, ahead of the data that the peer has not read.
+  void request_floor(uint32_t value) { write_frame(FrameType::floor_request, value); }
+  // Returns the value of the peer's next request_floor. It does not return after a close.
+  Task<uint32_t> receive_floor_request();
 
  private:
   friend class MultiplexedConnection;
@@ -149,6 +153,8 @@ class Channel final : public Socket, public ListHook {
   uint32_t received_confirmation_count_ = 0;
   uint32_t pending_confirmation_count_ = 0;
   Condition has_confirmation_changed_;
+  std::vector<uint32_t> floor_requests_;  // The values of those that are not yet received.
+  Condition has_floor_request_;
   Status status_;
   Condition is_closed_;
   const std::string peer_address_;

@@ -65,6 +65,8 @@ Result<exports::ExportInfo> decode_export_info(std::string export_name,
       info.resumption_secret = reader.read<Big64>().value();
     } else if (type == NbdOptionReply::varve_floors) {
       info.has_floors = true;
+    } else if (type == NbdOptionReply::varve_floor_frames) {
+      info.has_floor_frames = true;
     } else if (type == NbdOptionReply::info) {
       const NbdInfo info_type{reader.read<Big16>().value()};
       if (info_type == NbdInfo::name) {
@@ -204,6 +206,7 @@ Task<Result<OpenResult>> ClientHandshake::enter_transmission(ExportChoice choice
   }
   VARVE_CO_ASSIGN_OR_RETURN(exports::ExportInfo info,
                             decode_export_info(choice.export_name, replies));
+  info.has_floor_frames &= channel_ != nullptr;
   co_return OpenedExport{std::move(connection_), std::move(info), std::move(address), channel_};
 }
 

@@ -97,6 +97,8 @@ Task<Status> NbdSession::run() {
   if (exports::TrackedSession* tracker = attachment_.get_tracker())
     close_reason_.spawn(
         tracker->serve_confirmations([this] { return probe_client_for_tracker(); }));
+  if (channel_ != nullptr && attachment_.get_info().has_floor_frames)
+    close_reason_.spawn(serve_floor_requests());
   close_reason_.spawn(acknowledge_writes());
   close_reason_.spawn(submit_queued_writes());
   close_reason_.spawn(receive_requests());
@@ -572,6 +574,17 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space,
   }
   reserved_bytes -= space.size;
   has_finished_request_.notify_all();
+}
+
+// The writes of the client's other disks wait for these, so they pass the requests of this one.
+Task<Status> NbdSession::serve_floor_requests() {
+  while (true) {
+    const uint32_t value = co_await channel_->receive_floor_request();
+    const NbdRequestHeader request{.command = get_value(NbdCommand::varve_refresh_floor),
+                                   .cookie = first_floor_request_cookie + value};
+    VARVE_CO_RETURN_IF_ERROR(validate_request(request, attachment_.get_info(), choice_));
+    co_await refresh_floor(request);
+  }
 }
 
 Task<> NbdSession::refresh_floor(NbdRequestHeader request) {

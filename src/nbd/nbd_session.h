@@ -93,6 +93,7 @@ class NbdSession final : private ChannelSink {
   Task<ReplySpace> reserve_space(uint64_t size);
   Task<ReplySpace> reserve_shared_space(uint64_t size);
   Task<> run_query(NbdRequestHeader request, ReplySpace space, MonotonicTime arrival_time);
+  Task<Status> serve_floor_requests();
   Task<> refresh_floor(NbdRequestHeader request);
   Task<Status> handle_block_status(const NbdRequestHeader& request);
   Task<Status> handle_cache(const NbdRequestHeader& request);

@@ -14,6 +14,10 @@ Task<Status> forward_client_close(const Socket& client, OpenedExport& owner, Sta
   co_return status;
 }
 
+Task<Status> forward_floor_requests(Channel& client, Channel& owner) {
+  while (true) owner.request_floor(co_await client.receive_floor_request());
+}
+
 }  // namespace
 
 Task<Status> Relay::run() {
@@ -24,6 +28,10 @@ Task<Status> Relay::run() {
   close_reason.spawn(wait_until_owner_replaced());
   if (owner_.channel != nullptr) {
     close_reason.spawn(owner_.channel->forward_confirmations([this] { return confirm_client(); }));
+  }
+  if (auto* channel = dynamic_cast<Channel*>(&client_.get_socket());
+      channel != nullptr && owner_.info.has_floor_frames) {
+    close_reason.spawn(forward_floor_requests(*channel, *owner_.channel));
   }
   co_return co_await close_reason.wait_for_status();
 }

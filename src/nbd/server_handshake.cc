@@ -412,6 +412,7 @@ Buffer ServerHandshake::take_acceptance(const exports::ExportInfo& info) {
                   get_object_bytes(Big64(info.resumption_secret)));
     }
     if (info.has_floors) queue_reply(NbdOptionReply::varve_floors);
+    if (info.has_floor_frames) queue_reply(NbdOptionReply::varve_floor_frames);
     const NbdSessionIds ids{get_value(info.disk_id), get_value(info.session_id)};
     queue_reply(NbdOptionReply::varve_attachment, get_object_bytes(ids));
     if (get_value(info.attachment_id) != get_value(info.session_id)) {

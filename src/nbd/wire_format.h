@@ -111,6 +111,7 @@ enum class NbdOptionReply : uint32_t {
   varve_last_request_number = 0x56560004,
   varve_resumption_secret = 0x56560005,
   varve_floors = 0x56560020,
+  varve_floor_frames = 0x56560021,
   varve_joined_attachment = 0x56560006,
   varve_unblocked_origin = 0x56560007,
   error_unsupported = nbd_option_error_bit | 1,
@@ -214,7 +215,11 @@ enum class FrameType : uint8_t {
   confirmation = 6,
   tick = 7,
   write_class = 9,
+  floor_request = 10,
 };
+
+// The reply to a floor_request has this cookie, plus the frame's value.
+inline constexpr uint64_t first_floor_request_cookie = uint64_t{1} << 63;
 
 // Of a multiplexed connection.
 struct FrameHeader {

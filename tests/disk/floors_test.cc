@@ -364,6 +364,36 @@ TEST(FloorsTest, ClientCannotInventADistantFloor) {
   });
 }
 
+// The guest's reads of disk 1 take a minute, and disk 0 has no limit.
+Status write_beside_throttled_reads(bool is_relayed) {
+  FloorCluster cluster;
+  VARVE_RETURN_IF_ERROR(
+      cluster.run_admin(cluster.get_admin().change_settings(get_disk_name(1), {.max_iops = 1})));
+  if (is_relayed)
+    cluster.get_network().partition(*cluster.find_host("source"), cluster.get_host(1));
+  const Guest guest = cluster.start_guest("source");
+  guest.host->get_runtime().run_in_scope([&] {
+    for (int count = 0; count < 60; ++count)
+      guest.connections[1]->submit({.command = nbd::NbdCommand::read, .length = block_size},
+                                   [](const Result<nbd::NbdReply>&) {});
+  });
+  cluster.run_for(1s);
+  const Duration start_time = cluster.get_time();
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.write_to(guest, 0), 2min));
+  const Duration latency = cluster.get_time() - start_time;
+  return latency < 500ms
+             ? Status()
+             : make_error(StatusCode::kDeadlineExceeded, "latency_ms={}", latency / 1ms);
+}
+
+TEST(FloorsTest, FirstWriteDoesNotWaitForTheRateLimitOfAnotherDisk) {
+  for (const bool is_relayed : {false, true}) {
+    expect_rule_is_necessary("gateway.refresh_passes_requests", "latency_ms=", [&] {
+      return write_beside_throttled_reads(is_relayed);
+    });
+  }
+}
+
 // The owner of disk 1 has the right time, so no other record shows that its timestamp is wrong.
 TEST(FloorsTest, TimeWithinTheLeadOfAFloorIsRefused) {
   expect_rule_is_necessary(

@@ -462,7 +462,7 @@ Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
   VARVE_CO_ASSIGN_OR_RETURN(const SessionRank rank, admit_session(disk, request, authorize_join));
   info.attachment_id = rank.attachment_id;
   info.session_id = rank.session_id;
-  info.has_floors = true;
+  info.has_floors = info.has_floor_frames = true;
   info.resumption_secret = derive_resumption_secret(disk.record.value, rank);
   if (!disk.attachments.is_fenced(rank))
     info.last_request_number =

@@ -30,8 +30,8 @@ class ReadingAttachment : public exports::Attachment {
   }
 
   virtual const history::BlockMap& get_block_map() const = 0;
-  // Not ok once the connection must close.
   virtual Status check_is_not_revoked() const { return {}; }
+  // Not ok once the connection must close.
   virtual Status get_close_reason() const = 0;
   // True if a look-up in the block map may be served at once.
   virtual bool is_immutable() const = 0;
