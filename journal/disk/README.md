@@ -71,6 +71,7 @@ Generated by `scripts/index-journal`.
 | [A client of a rate-limited disk forced folds without limit](bugs/forced-folds-outside-limits.md) | 2027-01-09 | fixed |
 | [A group snapshot of a past time dropped the warning of unordered writes](bugs/group-snapshot-omits-order-warning.md) | 2027-01-10 | fixed |
 | [A held disk serves its former state after the restore has committed](bugs/held-disk-serves-former-state.md) | 2027-01-10 | fixed |
+| [The waiting reads of held disks stopped the large requests of other disks](bugs/held-reads-hold-reply-pool.md) | 2027-01-10 | fixed |
 | [History expired before a forced recovery of etcd was confirmed](bugs/history-expires-before-confirmation.md) | 2027-01-10 | fixed |
 | [Restores in place retained any amount of data, which no quota counted](bugs/history-quota-ignores-restores.md) | 2027-01-10 | fixed |
 | [A long log or export failed after a collection or a crash](bugs/history-read-loses-its-state.md) | 2027-01-09 | fixed |
@@ -102,6 +103,7 @@ Generated by `scripts/index-journal`.
 | [A stale request to a disk's owner was applied later](bugs/stale-owner-request.md) | 2027-01-09 | fixed |
 | [Readers of past states on several servers exceeded their common limit](bugs/stale-rate-limit-share.md) | 2027-01-09 | fixed |
 | [A fold that hung without an error left the health `ok`](bugs/stalled-fold-is-not-reported.md) | 2027-01-09 | fixed |
+| [The writes of stalled disks stopped the large writes of other disks](bugs/stalled-writes-hold-payload-pool.md) | 2027-01-10 | fixed |
 | [Most readers did not resume after a gateway's restart without etcd](bugs/thread-without-stream-awaits-etcd.md) | 2027-01-10 | fixed |
 | [One disk's unfoldable write stopped the folds of its whole stream](bugs/unfoldable-write-stops-its-stream.md) | 2027-01-09 | fixed |
 | [A withdrawn pin returned](bugs/withdrawn-pin-returns.md) | 2027-01-09 | fixed |

@@ -40,6 +40,10 @@ The linked entry says what happens without the rule. A row without a rule contin
 | Whatever sets rate limits compares the project. | `disk.rate_limits_compare_project` | `api`: `NoRateLimitPassesAConcurrentlyLoweredQuota` | [rate-limit-above-lowered-quota](../control/bugs/rate-limit-above-lowered-quota.md) |
 | A token is valid only while its project exists. | `disk.token_needs_its_project` | `api`: `InterruptedDeletionOfAProjectLeavesNoValidToken` | [refused-project-deletion-revokes-tokens](../control/bugs/refused-project-deletion-revokes-tokens.md) |
 | A disk's removal keeps its final counters. | `disk.removal_keeps_usage` | `api`: `RequestsAfterTheLastSampleOfARemovedDiskAreCountedOnce` | [usage-loses-requests-of-removed-disk](../control/bugs/usage-loses-requests-of-removed-disk.md) |
+| A stalled disk's writes take only spare buffers. | `nbd.stalled_write_takes_spare_space` | `disk`: `ItsWritesStopNoOtherDisk` | [stalled-writes-hold-payload-pool](bugs/stalled-writes-hold-payload-pool.md) |
+| | `nbd.stalled_payloads_overflow` | `disk`: `WritesThatHadFilledThePoolBeforeTheStallStopNoOtherDisk` | [stalled-writes-hold-payload-pool](bugs/stalled-writes-hold-payload-pool.md) |
+| A read holds no shared buffer between its attempts. | `nbd.waiting_read_releases_space` | `disk`: `ItsReadsStopNoOtherDisk` | [held-reads-hold-reply-pool](bugs/held-reads-hold-reply-pool.md) |
+| A refresh of a floor passes the disk's waiting requests. | `gateway.refresh_passes_requests` | `disk`: `FirstWriteDoesNotWaitForTheRateLimitOfAnotherDisk` | [first-write-waits-for-throttled-disk](../gateway/bugs/first-write-waits-for-throttled-disk.md) |
 | Snapshots are roots. | `disk.snapshots_are_roots` | `disk`: `SnapshotOutlivesTheRetention` | [snapshots](decisions/snapshots.md) |
 | A snapshot is published under the epoch in which its head was built. | `disk.snapshot_requires_gc_epoch` | `disk`: `SnapshotIsBuiltAgainAfterACycle` | [snapshots](decisions/snapshots.md) |
 | A deleted snapshot stays for its disk's retention. | `disk.deleted_snapshot_is_retained` | `disk`: `DeletedSnapshotStaysForTheRetentionEvenIfThatIsShortened` | [snapshots](decisions/snapshots.md) |

@@ -49,6 +49,7 @@ Generated by `scripts/index-journal`.
 | [A gateway with an expired credential opened disks for new clients](bugs/expired-gateway-opens-disks.md) | 2027-01-09 | fixed |
 | [A fenced QEMU hung after `disk reconnect`](bugs/fenced-client-hangs-after-reconnect.md) | 2027-01-09 | fixed |
 | [A fenced writer overwrote a restore through its reader's attachment](bugs/fenced-writer-takes-reader-attachment.md) | 2027-01-09 | fixed |
+| [A disk's first write waited for the rate limit of another disk](bugs/first-write-waits-for-throttled-disk.md) | 2027-01-10 | fixed |
 | [Another client's resumption made a VM's writes vanish](bugs/foreign-resumption-drops-writes.md) | 2027-01-09 | fixed |
 | [A full state directory failed a writer after two crashes](bugs/full-state-directory-fails-writer.md) | 2027-01-09 | fixed |
 | [Going back to an older gateway hung its clients](bugs/gateway-downgrade-hangs.md) | 2027-01-09 | fixed |

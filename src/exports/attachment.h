@@ -95,6 +95,9 @@ class Attachment : public Session {
   // its reads. try_admit is the fast path; call admit only after it returned false.
   virtual bool try_admit(bool is_write, uint64_t payload_size) = 0;
   virtual Task<Status> admit(bool is_write, uint64_t payload_size) = 0;
+  // True while a write would wait for a cause that concerns only this disk, and that can last.
+  virtual bool are_writes_stalled() const { return false; }
+  virtual Task<> wait_while_writes_are_stalled() { co_return; }
 
   // A connection asks this once for each write with a payload, in order. If it is true, the
   // connection calls store_payload before admission, with zeros up to the disk's block boundaries.
@@ -119,6 +122,12 @@ class Attachment : public Session {
 
   // length is at most max_payload_size.
   virtual Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) = 0;
+  // Like read, but it awaits wait_for_retry(delay) between its attempts, when it holds no data.
+  using RetryWait = std::function<Task<>(Duration)>;
+  virtual Task<Result<BufferChain>> read_with_retry_wait(uint64_t offset, uint32_t length,
+                                                         const RetryWait& /*wait_for_retry*/) {
+    return read(offset, length);
+  }
   // The fast path of read, without a coroutine. It may always decline; then call read.
   virtual std::optional<Buffer> try_read_cached(uint64_t /*offset*/, uint32_t /*length*/) {
     return std::nullopt;

@@ -33,7 +33,8 @@ struct NbdServerOptions {
   uint64_t max_connection_bytes = 32 * mebibyte;
   // Each connection may buffer private_buffer_bytes of payloads and of replies. Anything more comes
   // from the SharedBufferPool of its thread, of which payloads can take shared_buffer_bytes. The
-  // receive windows of the thread's channels can grow by as much again.
+  // receive windows of the thread's channels can grow by as much again, and the payloads of disks
+  // that have stalled by half as much.
   uint64_t private_buffer_bytes = 256 * kibibyte;
   uint64_t shared_buffer_bytes = 256 * mebibyte;
   // While others wait for shared buffer space, a connection that holds some is closed if its client

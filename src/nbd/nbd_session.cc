@@ -84,6 +84,13 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
   attachment.set_client_probe(
       [this] { return probe_client(replies_, connection_.get_socket(), attachment_.get_info()); });
   if (channel_ != nullptr) channel_->set_sink(this);
+  stall_watch_.list_stalled_permits = [this](std::vector<SharedBufferPool::Permit*>& permits) {
+    if (queued_writes_.empty() || !attachment_.are_writes_stalled()) return;
+    for (QueuedWrite& write : queued_writes_) {
+      if (write.permit) permits.push_back(&*write.permit);
+    }
+  };
+  buffer_pool.watch_stalls(stall_watch_);
 }
 
 NbdSession::~NbdSession() {
@@ -226,7 +233,7 @@ bool NbdSession::try_start_partial_write(const NbdRequestHeader& request, ByteSp
   if (queued_bytes_ >= options_.max_connection_bytes) return false;
   std::optional<SharedBufferPool::Permit> permit;
   if (!fits_private_space(size)) {
-    if (queued_writes_.empty() || buffer_pool_.has_spare_space(size))
+    if (!needs_spare_space() || buffer_pool_.has_spare_space(size))
       permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
     if (!permit) return false;
   }
@@ -356,20 +363,36 @@ bool NbdSession::fits_private_space(uint32_t payload_size) const {
   return private_queued_bytes_ + payload_size <= options_.private_buffer_bytes;
 }
 
-// The payload comes before admission, so that a stalled client holds nothing of the disk. Behind
-// other writes it takes only spare space, so that a disk whose writes wait for long holds little
-// that others need.
+// A write that may wait for long takes only spare space, so that it holds little that others need.
+bool NbdSession::needs_spare_space() const {
+  return !queued_writes_.empty() || (attachment_.are_writes_stalled() &&
+                                     is_rule_enforced("nbd.stalled_write_takes_spare_space"));
+}
+
+Task<> NbdSession::wait_for_write_progress() {
+  if (!queued_writes_.empty()) {
+    co_await has_finished_request_.wait();
+  } else {
+    co_await attachment_.wait_while_writes_are_stalled();
+  }
+}
+
+// The payload comes before admission, so that a stalled client holds nothing of the disk.
 Task<Status> NbdSession::receive_write(NbdRequestHeader request) {
   const uint32_t size = get_payload_size(request);
   while (queued_bytes_ >= options_.max_connection_bytes) co_await has_finished_request_.wait();
   std::optional<SharedBufferPool::Permit> permit;
   while (!permit && !fits_private_space(size)) {
-    if (queued_writes_.empty()) {
+    if (!needs_spare_space()) {
       permit = co_await buffer_pool_.acquire_for_payload(*quota_, size);
+      // The disk may have stalled during the wait.
+      if (!needs_spare_space()) break;
+      permit.reset();
+      continue;
     } else if (buffer_pool_.has_spare_space(size)) {
       permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
     }
-    if (!permit) co_await has_finished_request_.wait();
+    if (!permit) co_await wait_for_write_progress();
   }
   const bool has_received = connection_.get_reader().get_buffered_bytes().size() < size;
   Buffer payload = Buffer::allocate(size);
@@ -413,7 +436,8 @@ void NbdSession::start_write(const NbdRequestHeader& request, ByteSpan payload,
   const bool is_client_waiting = has_numbered_writes_ ? has_fua : flushes_.record_write(has_fua);
   bool is_stored = size > 0 && attachment_.should_store_payload(request.offset, size);
   // Such payloads queue up, so even a small one needs shared space, but never waits for it.
-  if (is_stored && !permit) permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
+  if (is_stored && !permit && !attachment_.are_writes_stalled())
+    permit = buffer_pool_.try_acquire_for_payload(*quota_, size);
   is_stored &= permit.has_value();
   const bool tries_admission = !is_stored && queued_writes_.empty();
   if (tries_admission) attachment_.set_next_write_range(request.offset, request.length);
@@ -554,7 +578,16 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space,
   reserved_bytes += space.size;
   Status status;
   if (get_command(request) == NbdCommand::read) {
-    Result<BufferChain> data = co_await attachment_.read(request.offset, request.length);
+    exports::Attachment::RetryWait wait_for_retry;
+    if (space.permit && is_rule_enforced("nbd.waiting_read_releases_space"))
+      wait_for_retry = [this, &space](Duration delay) {
+        return release_space_during(space, delay);
+      };
+    Task<Result<BufferChain>> read =
+        wait_for_retry
+            ? attachment_.read_with_retry_wait(request.offset, request.length, wait_for_retry)
+            : attachment_.read(request.offset, request.length);
+    Result<BufferChain> data = co_await std::move(read);
     status = data.status();
     if (data.ok()) {
       replies_.write_data(request.cookie, request.offset, *data);
@@ -574,6 +607,13 @@ Task<> NbdSession::run_query(NbdRequestHeader request, ReplySpace space,
   }
   reserved_bytes -= space.size;
   has_finished_request_.notify_all();
+}
+
+// A read can wait for an operation's hold or for unavailable blocks for any time.
+Task<> NbdSession::release_space_during(ReplySpace& space, Duration delay) {
+  space.permit.reset();
+  co_await sleep_for(delay);
+  space.permit = co_await buffer_pool_.acquire_for_reply(*quota_, space.size);
 }
 
 // The writes of the client's other disks wait for these, so they pass the requests of this one.

@@ -77,6 +77,8 @@ class NbdSession final : private ChannelSink {
   void refuse_request(const NbdRequestHeader& request, const Status& status);
 
   bool fits_private_space(uint32_t payload_size) const;
+  bool needs_spare_space() const;
+  Task<> wait_for_write_progress();
   Task<Status> receive_write(NbdRequestHeader request);
   Task<Status> receive_payload(Buffer payload, size_t& received_size);
   // payload_buffer is empty, or is an allocation of its own that holds payload.
@@ -93,6 +95,7 @@ class NbdSession final : private ChannelSink {
   Task<ReplySpace> reserve_space(uint64_t size);
   Task<ReplySpace> reserve_shared_space(uint64_t size);
   Task<> run_query(NbdRequestHeader request, ReplySpace space, MonotonicTime arrival_time);
+  Task<> release_space_during(ReplySpace& space, Duration delay);
   Task<Status> serve_floor_requests();
   Task<> refresh_floor(NbdRequestHeader request);
   Task<Status> handle_block_status(const NbdRequestHeader& request);
@@ -124,6 +127,7 @@ class NbdSession final : private ChannelSink {
   bool is_awaiting_header_ = false;
   Condition has_pending_write_;
   Condition has_finished_request_;
+  SharedBufferPool::StallWatch stall_watch_;
   TaskGroup partial_write_watch_;
   TaskGroup queries_;
   TaskGroup payload_puts_;

@@ -5,6 +5,8 @@
 
 #include <set>
 
+#include "base/safety_rule.h"
+
 namespace varve::nbd {
 namespace {
 
@@ -39,6 +41,7 @@ Task<SharedBufferPool::Permit> SharedBufferPool::acquire_for_reply(DiskQuota& qu
 Task<SharedBufferPool::Permit> SharedBufferPool::acquire_for_payload(DiskQuota& quota,
                                                                      uint64_t size) {
   Permit permit;
+  permit.payload_size = size;
   permit.of_quota = co_await acquire_bytes(quota.payload_bytes, size, quota.waiter_count);
   permit.of_payloads = co_await acquire_bytes(payload_bytes_, size, pool_waiter_count_);
   permit.of_pool = co_await acquire_bytes(total_bytes_, size, pool_waiter_count_);
@@ -51,7 +54,7 @@ std::optional<SharedBufferPool::Permit> SharedBufferPool::try_acquire_for_payloa
   auto of_payloads = payload_bytes_.try_acquire(size);
   auto of_pool = total_bytes_.try_acquire(size);
   if (!of_quota || !of_payloads || !of_pool) return std::nullopt;
-  return Permit{*std::move(of_quota), *std::move(of_payloads), *std::move(of_pool)};
+  return Permit{*std::move(of_quota), *std::move(of_payloads), *std::move(of_pool), size};
 }
 
 Task<Semaphore::Permit> SharedBufferPool::acquire_bytes(Semaphore& bytes, uint64_t size,
@@ -119,11 +122,29 @@ void SharedBufferPool::watch_eviction(const Socket& socket, EvictionWatch& watch
   eviction_watches_.push_back(watch);
 }
 
+void SharedBufferPool::move_stalled_payloads() {
+  if (pool_waiter_count_ == 0 || !is_rule_enforced("nbd.stalled_payloads_overflow")) return;
+  std::vector<Permit*> permits;
+  for (const StallWatch& watch : stall_watches_) watch.list_stalled_permits(permits);
+  uint64_t stalled_bytes = 0;
+  for (Permit* permit : permits) {
+    stalled_bytes += permit->payload_size;
+    if (permit->payload_size == 0 || stalled_bytes <= options_.shared_buffer_bytes / 2) continue;
+    std::optional<Semaphore::Permit> of_overflow =
+        overflow_bytes_.try_acquire(permit->payload_size);
+    if (!of_overflow) continue;
+    stalled_bytes -= std::exchange(permit->payload_size, 0);
+    permit->of_payloads = {};
+    permit->of_pool = *std::move(of_overflow);
+  }
+}
+
 // An evicted client starts again from its first byte. While any transfer advances, the link may be
 // the cause, so the transfers that are furthest must be left to complete.
 Task<> SharedBufferPool::evict_slow_clients() {
   const Duration timeout = options_.slow_client_timeout;
   for (MonotonicTime last_eviction_time = MonotonicTime::min(); total_waiter_count_ > 0;) {
+    move_stalled_payloads();
     const MonotonicTime now = Scheduler::get_current().get_monotonic_time();
     const auto is_stalled = [&](const Transfer* transfer) {
       return now - transfer->last_progress_time >= timeout;

@@ -93,6 +93,22 @@ class DiskAttachment final : public ReadingAttachment {
     co_return state_.close_reason;
   }
 
+  bool are_writes_stalled() const override {
+    return !disk_.accepts_writes() || disk_.admission.awaits_missing_object || is_throttled();
+  }
+
+  Task<> wait_while_writes_are_stalled() override {
+    while (are_writes_stalled()) {
+      if (is_throttled()) {
+        disk_.latency.record_throttling(stream_.context.runtime.get_monotonic_time(),
+                                        history_restriction_.next_write_time);
+        co_await disk_.changed.wait_until(history_restriction_.next_write_time);
+      } else {
+        co_await disk_.changed.wait();
+      }
+    }
+  }
+
   // A put takes longer than an append and delays the writes behind it, which only a writer that
   // cares for throughput should pay.
   bool should_store_payload(uint64_t offset, uint32_t length) override {
@@ -251,6 +267,11 @@ class DiskAttachment final : public ReadingAttachment {
       return {};
     }
     return make_fenced_error(disk_);
+  }
+
+  bool is_throttled() const {
+    return history_restriction_.is_active() && !history_restriction_.refuses_writes &&
+           stream_.context.runtime.get_monotonic_time() < history_restriction_.next_write_time;
   }
 
   // Each request delays the next one by its cost. A trim can add a block to the history too.

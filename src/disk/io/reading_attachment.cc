@@ -47,7 +47,7 @@ Status ReadingAttachment::check_range(uint64_t offset, uint64_t length) const {
 template <typename T, typename... Arguments>
 Task<Result<T>> ReadingAttachment::retry_request(
     Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange, Arguments...), uint64_t offset,
-    uint64_t length, Arguments... arguments) {
+    uint64_t length, const RetryWait* wait_for_retry, Arguments... arguments) {
   reader_.begin_read();
   const absl::Cleanup end_read = [this] { reader_.end_read(); };
   for (int missing_object_count = 0;;) {
@@ -67,24 +67,30 @@ Task<Result<T>> ReadingAttachment::retry_request(
       co_return absl::DataLossError(result.status().message());
     }
     VARVE_CO_RETURN_IF_ERROR(get_close_reason());
-    co_await sleep_for(retry_delay);
+    if (wait_for_retry != nullptr) {
+      co_await (*wait_for_retry)(retry_delay);
+    } else {
+      co_await sleep_for(retry_delay);
+    }
   }
 }
 
-Task<Result<BufferChain>> ReadingAttachment::read(uint64_t offset, uint32_t length) {
+Task<Result<BufferChain>> ReadingAttachment::start_read(uint64_t offset, uint32_t length,
+                                                        const RetryWait* wait_for_retry) {
   record_read();
   if (check_range(offset, length).ok()) {
     const ByteRange range = ByteRange::from_length(offset, length);
     read_ahead_.record_read(range, get_block_map());
-    if (read_ahead_.is_fetching(range)) return read_after_read_ahead(offset, length);
+    if (read_ahead_.is_fetching(range))
+      return read_after_read_ahead(offset, length, wait_for_retry);
   }
-  return retry_request(&ReadingAttachment::try_read, offset, length);
+  return retry_request(&ReadingAttachment::try_read, offset, length, wait_for_retry);
 }
 
-Task<Result<BufferChain>> ReadingAttachment::read_after_read_ahead(uint64_t offset,
-                                                                   uint32_t length) {
+Task<Result<BufferChain>> ReadingAttachment::read_after_read_ahead(
+    uint64_t offset, uint32_t length, const RetryWait* wait_for_retry) {
   co_await read_ahead_.wait_until_fetched(ByteRange::from_length(offset, length));
-  co_return co_await retry_request(&ReadingAttachment::try_read, offset, length);
+  co_return co_await retry_request(&ReadingAttachment::try_read, offset, length, wait_for_retry);
 }
 
 std::optional<Buffer> ReadingAttachment::try_read_cached(uint64_t offset, uint32_t length) {
@@ -108,8 +114,9 @@ Task<Result<std::vector<exports::AllocationExtent>>> ReadingAttachment::get_allo
     uint64_t offset, uint64_t length, size_t max_extent_count) {
   const bool is_coarse = max_extent_count == 1 && short_hole_count_ >= max_exact_short_hole_count;
   VARVE_CO_ASSIGN_OR_RETURN(
-      auto extents, co_await retry_request(&ReadingAttachment::try_get_allocation, offset, length,
-                                           is_coarse ? max_merged_extent_count : max_extent_count));
+      auto extents,
+      co_await retry_request(&ReadingAttachment::try_get_allocation, offset, length, nullptr,
+                             is_coarse ? max_merged_extent_count : max_extent_count));
   extents = align_extents(extents, length);
   if (is_coarse) co_return std::vector{merge_short_holes(extents, min_coarse_hole_length)};
   const exports::AllocationExtent& first = extents.front();

@@ -9,7 +9,13 @@ namespace varve::disk {
 class ReadingAttachment : public exports::Attachment {
  public:
   const exports::ExportInfo& get_info() const final { return info_; }
-  Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) final;
+  Task<Result<BufferChain>> read(uint64_t offset, uint32_t length) final {
+    return start_read(offset, length, nullptr);
+  }
+  Task<Result<BufferChain>> read_with_retry_wait(uint64_t offset, uint32_t length,
+                                                 const RetryWait& wait_for_retry) final {
+    return start_read(offset, length, &wait_for_retry);
+  }
   // Serves only ranges of an immutable state within one block; longer ones amortize the coroutines
   // of read.
   std::optional<Buffer> try_read_cached(uint64_t offset, uint32_t length) final;
@@ -41,11 +47,16 @@ class ReadingAttachment : public exports::Attachment {
       ByteRange range, size_t max_extent_count) = 0;
 
  private:
+  // In these, wait_for_retry may be null.
   template <typename T, typename... Arguments>
   Task<Result<T>> retry_request(Task<Result<T>> (ReadingAttachment::*attempt)(ByteRange,
                                                                               Arguments...),
-                                uint64_t offset, uint64_t length, Arguments... arguments);
-  Task<Result<BufferChain>> read_after_read_ahead(uint64_t offset, uint32_t length);
+                                uint64_t offset, uint64_t length, const RetryWait* wait_for_retry,
+                                Arguments... arguments);
+  Task<Result<BufferChain>> start_read(uint64_t offset, uint32_t length,
+                                       const RetryWait* wait_for_retry);
+  Task<Result<BufferChain>> read_after_read_ahead(uint64_t offset, uint32_t length,
+                                                  const RetryWait* wait_for_retry);
 
   store::ObjectStore& store_;
   exports::ExportInfo info_;
