@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "backup/shards.h"
+#include "backup/source_identity.h"
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
@@ -11,6 +12,12 @@
 
 namespace varve::backup {
 namespace {
+
+// With the default interval, every second round has a manifest.
+constexpr Duration max_manifest_interval = 45s;
+constexpr int max_round_attempt_count = 8;
+// Unless it wrote the last index, a writer waits this fraction of the interval longer for the next.
+constexpr int index_delay_divisor = 4;
 
 // The messages have no map fields, so their encoding is deterministic.
 template <typename Message>
@@ -22,6 +29,12 @@ bool has_same_state(const format::Point& point, const std::optional<format::Poin
   return base && are_equal(point.disk(), base->disk()) && point.sequence() == base->sequence() &&
          point.entry_time_ns() == base->entry_time_ns() &&
          point.compacted_index_number() == base->compacted_index_number();
+}
+
+bool are_one_cut(const std::vector<std::optional<format::Point>>& bases) {
+  return std::ranges::all_of(bases, [&](const std::optional<format::Point>& base) {
+    return base && bases.front() && base->cut_time_ns() == bases.front()->cut_time_ns();
+  });
 }
 
 bool may_lack_unfolded_writes(const SourceDisk& disk) {
@@ -54,7 +67,7 @@ std::vector<std::vector<SourceDisk>> partition_disks(const SourceCatalog& catalo
 Status BackupWriter::check_may_write() const {
   if (state_.header.is_final() && is_rule_enforced("backup.final_manifest_stops_writer")) {
     return make_error(StatusCode::kFailedPrecondition,
-                      "a standby was promoted from this backup at {}, which has ended it",
+                      "a standby was promoted from this backup as of {}, which has ended it",
                       format_time(make_time(state_.header.time_ns())));
   }
   // All saved disks would count as deleted, and would expire.
@@ -65,16 +78,28 @@ Status BackupWriter::check_may_write() const {
                       "run `varve backup init`",
                       cluster_id, source_.get_cluster_id());
   }
-  return {};
+  return source_error_;
 }
 
 bool BackupWriter::has_ended() const { return !check_may_write().ok(); }
 
 WallTime BackupWriter::get_saved_time() const {
-  if (work_ == nullptr || catalog_time_ == WallTime()) return make_time(state_.header.time_ns());
-  WallTime time = catalog_time_;
-  for (const auto& [disk_id, progress] : work_->progress)
-    time = std::min(time, progress.saved_time);
+  return compute_saved_time(/*includes_pending_manifest=*/false);
+}
+
+WallTime BackupWriter::compute_saved_time(bool includes_pending_manifest) const {
+  if (work_ == nullptr || catalog_time_ == WallTime())
+    return make_time(state_.header.saved_time_ns());
+  std::map<uint64_t, WallTime> pending_times;
+  for (const Upload& upload : work_->uploads) {
+    if (!includes_pending_manifest || !upload.is_in_manifest || !upload.fold_status.ok()) continue;
+    for (const SourceDisk& disk : upload.disks) pending_times[disk.disk.id()] = upload.catalog_time;
+  }
+  WallTime time = std::min(catalog_time_, work_->repair_time.value_or(catalog_time_));
+  for (const auto& [disk_id, progress] : work_->progress) {
+    const auto pending = pending_times.find(disk_id);
+    time = std::min(time, pending != pending_times.end() ? pending->second : progress.saved_time);
+  }
   return time;
 }
 
@@ -84,19 +109,41 @@ Task<Status> BackupWriter::load_state() {
   VARVE_CO_RETURN_IF_ERROR(check_may_write());
   work_ = std::make_unique<Work>(*this);
   work_->sparse_packs = list_sparse_packs(state_.index);
+  co_await check_damage_reports();
   co_return Status();
 }
 
+Task<Result<SourceCatalog>> BackupWriter::read_catalog() {
+  VARVE_CO_ASSIGN_OR_RETURN(const WallTime cluster_time, co_await source_.read_cluster_time());
+  repository_.get_clock().record_cluster_time(cluster_time);
+  const WallTime catalog_time = get_time();
+  const CatalogVersion saved_version{state_.header.catalog_id(), state_.header.catalog_revision()};
+  VARVE_CO_ASSIGN_OR_RETURN(SourceCatalog catalog, co_await source_.read_catalog(saved_version));
+  VARVE_CO_ASSIGN_OR_RETURN(const std::optional<std::string> mismatch,
+                            co_await find_source_mismatch(source_, catalog, state_));
+  if (mismatch) co_return source_error_ = absl::FailedPreconditionError(*mismatch);
+  co_await select_disks(catalog);
+  update_progress(catalog, catalog_time);
+  co_return catalog;
+}
+
 Task<Status> BackupWriter::run_round(bool waits_for_all) {
+  // A writer that waited for its next round could lose that commit too, and every later one.
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Status status = co_await try_run_round(waits_for_all);
+    if (work_ == nullptr || !std::exchange(work_->has_lost_commit, false) ||
+        attempt_count == max_round_attempt_count)
+      co_return status;
+  }
+}
+
+Task<Status> BackupWriter::try_run_round(bool waits_for_all) {
   Runtime& runtime = Runtime::get_current();
   if (work_ == nullptr) VARVE_CO_RETURN_IF_ERROR(co_await load_state());
   if (work_->pending_manifest) VARVE_CO_RETURN_IF_ERROR(co_await commit_pending_manifest());
   const MonotonicTime deadline =
       runtime.get_monotonic_time() + Duration(state_.header.settings().interval_ns()) / 2;
-  const WallTime catalog_time = runtime.get_wall_time();
-  VARVE_CO_ASSIGN_OR_RETURN(SourceCatalog catalog, co_await source_.read_catalog());
-  co_await select_disks(catalog);
-  update_progress(catalog, catalog_time);
+  VARVE_CO_ASSIGN_OR_RETURN(const SourceCatalog catalog, co_await read_catalog());
   // A disk whose upload has outlasted the last round can then begin its next one in this round.
   Status status = remove_ended_uploads();
   if (std::ranges::any_of(work_->uploads,
@@ -113,24 +160,32 @@ Task<Status> BackupWriter::run_round(bool waits_for_all) {
       break;
     waiting_units = begin_uploads(std::move(waiting_units));
   }
-  if (waits_for_all) co_await work_->tasks.wait_until_empty();
+  if (waits_for_all) co_await work_->maintenance_tasks.wait_until_empty();
+  end_finished_repair();
   status.Update(work_->packs.get_upload_status());
   status.Update(std::exchange(work_->maintenance_error, {}));
+  if (waits_for_all && work_->repair_time) {
+    status.Update(absl::DataLossError(
+        "a pack is damaged, and the affected disks are not saved again yet; run another round"));
+  }
   if (absl::IsDataLoss(status)) {
     // If another writer has expired the objects, no commit may ever reveal that.
-    VARVE_CO_ASSIGN_OR_RETURN(const auto later_numbers,
-                              co_await repository_.list_manifests(state_.header.number()));
-    if (!later_numbers.empty()) {
-      work_.reset();
+    const uint64_t number = state_.header.number();
+    VARVE_CO_RETURN_IF_ERROR(co_await follow_other_writer());
+    if (state_.header.number() != number)
       co_return absl::AbortedError("another process has continued the backup");
-    }
   }
   co_return status;
 }
 
+bool BackupWriter::has_running_tasks() const {
+  return !work_->maintenance_tasks.empty() ||
+         std::ranges::any_of(work_->uploads, [](const Upload& upload) { return !upload.status; });
+}
+
 Task<Status> BackupWriter::wait_for_uploads(std::optional<MonotonicTime> deadline) {
   Runtime& runtime = Runtime::get_current();
-  while (!work_->tasks.empty() && (!deadline || runtime.get_monotonic_time() < *deadline)) {
+  while (has_running_tasks() && (!deadline || runtime.get_monotonic_time() < *deadline)) {
     // While the bucket fails, uploads wait for their packs without an end.
     if (!deadline) VARVE_CO_RETURN_IF_ERROR(work_->packs.get_upload_status());
     co_await has_task_ended_.wait_until(deadline.value_or(runtime.get_monotonic_time() + 1s));
@@ -183,10 +238,10 @@ Task<> BackupWriter::select_disks(SourceCatalog& catalog) {
   for (const auto& [disk_id, shard_index] : other_shards) {
     if (!state_.points.contains(disk_id)) continue;
     const BackupState& other = *co_await read_shard_state(shard_index);
-    // A restore selects the states of all shards by one time, although the writers' clocks differ.
+    // A restore selects the states of all shards by one time.
     const auto point = other.points.find(disk_id);
     if (point == other.points.end() || !is_newer_point(point->second, state_.points.at(disk_id)) ||
-        make_time(other.header.time_ns()) > Runtime::get_current().get_wall_time()) {
+        make_time(other.header.time_ns()) > get_time()) {
       work_->moving_disk_ids.insert(disk_id);
     }
   }
@@ -195,7 +250,7 @@ Task<> BackupWriter::select_disks(SourceCatalog& catalog) {
 const format::Point* BackupWriter::find_image_point(const SourceDisk& disk) const {
   const auto image = state_.points.find(disk.image_id);
   const bool is_usable = image != state_.points.end() && work_->progress.contains(disk.image_id) &&
-                         !needs_compaction(disk.image_id);
+                         !needs_compaction(disk.image_id) && !work_->repair_time;
   return is_usable && !state_.points.contains(disk.disk.id()) ? &image->second : nullptr;
 }
 
@@ -214,13 +269,17 @@ bool BackupWriter::has_changed(const SourceDisk& disk) const {
 }
 
 void BackupWriter::update_progress(const SourceCatalog& catalog, WallTime catalog_time) {
-  const WallTime former_time =
-      catalog_time_ == WallTime() ? make_time(state_.header.time_ns()) : catalog_time_;
   auto former_progress = std::exchange(work_->progress, {});
   for (const SourceDisk& disk : catalog.disks) {
     const uint64_t id = disk.disk.id();
-    DiskProgress& progress = work_->progress[id] =
-        former_progress.try_emplace(id, DiskProgress{.saved_time = former_time}).first->second;
+    DiskProgress& progress = work_->progress[id] = std::move(former_progress[id]);
+    WallTime saved_time = disk.creation_time;
+    if (const auto point = state_.points.find(id); point != state_.points.end()) {
+      saved_time = make_time(point->second.entry_time_ns());
+      if (!state_.is_moving_disk(id))
+        saved_time = std::max(saved_time, make_time(state_.header.saved_time_ns()));
+    }
+    progress.saved_time = std::max(progress.saved_time, std::min(saved_time, catalog_time));
     if (!has_changed(disk) && !may_lack_unfolded_writes(disk)) progress.saved_time = catalog_time;
   }
   catalog_time_ = catalog_time;
@@ -253,8 +312,10 @@ std::vector<std::vector<SourceDisk>> BackupWriter::begin_uploads(
       waiting_units.push_back(std::move(disks));
       continue;
     }
-    work_->uploads.push_back({.disks = std::move(disks), .catalog_time = catalog_time_});
-    work_->tasks.spawn(run_upload(work_->uploads.back()));
+    Upload& upload = work_->uploads.emplace_back();
+    upload.disks = std::move(disks);
+    upload.catalog_time = catalog_time_;
+    upload.task.spawn(run_upload(upload));
   }
   return waiting_units;
 }
@@ -329,28 +390,66 @@ Task<Status> BackupWriter::upload_cut(Upload& upload) {
                                                      requests[index], upload.used_packs));
         co_return Status();
       }));
-  if (!std::ranges::equal(points, upload.bases, has_same_state)) upload.points = std::move(points);
+  // A member that has left its group and returned lacks the group's cuts in between.
+  if (!std::ranges::equal(points, upload.bases, has_same_state) || !are_one_cut(upload.bases))
+    upload.points = std::move(points);
   co_return Status();
 }
 
+Task<> BackupWriter::check_damage_reports() {
+  if (const Status status = co_await damage_reports_.check_new_reports(repository_, state_);
+      !status.ok()) {
+    work_->maintenance_error =
+        make_error(status.code(), "cannot check the reports of damaged packs: {}", status);
+  }
+  if (has_unindexed_damage() && !work_->repair_time) work_->repair_time = get_saved_time();
+}
+
+bool BackupWriter::has_unindexed_damage() const {
+  return is_rule_enforced("backup.reported_pack_is_saved_again") &&
+         std::ranges::any_of(damage_reports_.get_damaged_packs(), [&](const PackId& pack) {
+           return state_.packs.contains(pack) && !work_->sparse_packs->contains(pack);
+         });
+}
+
+void BackupWriter::end_finished_repair() {
+  if (work_->repair_time && !has_unindexed_damage() && !work_->packs_after_scan &&
+      std::ranges::none_of(work_->progress,
+                           [&](const auto& entry) { return needs_compaction(entry.first); }))
+    work_->repair_time.reset();
+}
+
+bool BackupWriter::is_index_due() const {
+  const Duration interval(state_.header.settings().index_interval_ns());
+  WallTime due_time = state_.index.next_time_ns() != 0 ? make_time(state_.index.next_time_ns())
+                                                       : state_.index_time + interval;
+  // Each index discards the uploads of the other writers, so one writer keeps that task.
+  if (has_other_index_writer_) due_time += interval / index_delay_divisor;
+  // The last index may have the time of a clock that was ahead.
+  const WallTime now = get_time();
+  return due_time <= now || due_time > now + 2 * interval || has_unindexed_damage();
+}
+
 void BackupWriter::begin_index() {
-  const Duration age = Runtime::get_current().get_wall_time() - state_.index_time;
-  if (work_->packs_after_scan || age < Duration(state_.header.settings().index_interval_ns()))
-    return;
+  if (work_->packs_after_scan || !is_index_due()) return;
   PackSet used_packs;
   for (const Upload& upload : work_->uploads)
     used_packs.insert(upload.used_packs.begin(), upload.used_packs.end());
   work_->packs_after_scan.emplace();
-  work_->tasks.spawn(run_index_preparation(work_->packs.forget_packs(std::move(used_packs))));
+  work_->maintenance_tasks.spawn(
+      run_index_preparation(work_->packs.forget_packs(std::move(used_packs))));
 }
 
 Task<> BackupWriter::run_index_preparation(PackSet unfinished_packs) {
-  Result<IndexDraft> draft = co_await prepare_index(repository_, state_);
+  Result<IndexDraft> draft =
+      co_await prepare_index(repository_, state_, damage_reports_.get_damaged_packs());
   if (draft.ok()) {
     if (!is_rule_enforced("backup.index_lists_unfinished_packs")) unfinished_packs.clear();
     for (const PackId& pack : unfinished_packs)
       *draft->index.add_unfinished_packs() = pack.encode();
+    if (!draft->error.ok()) work_->maintenance_error = draft->error;
     if (!draft->damage.ok()) {
+      if (!work_->repair_time) work_->repair_time = get_saved_time();
       work_->maintenance_error = make_error(
           StatusCode::kDataLoss, "{}; the affected disks are saved again", draft->damage);
     }
@@ -378,14 +477,8 @@ void BackupWriter::record_progress(const Upload& upload) {
   for (const SourceDisk& disk : upload.disks) {
     const auto entry = work_->progress.find(disk.disk.id());
     if (entry == work_->progress.end()) continue;
-    WallTime saved_time = upload.catalog_time;
-    if (!upload.fold_status.ok()) {
-      const auto point = state_.points.find(disk.disk.id());
-      if (point == state_.points.end()) continue;
-      // Without an earlier upload, saved_time is that of a manifest, which may be another disk's.
-      saved_time = entry->second.saved_token.empty() ? make_time(point->second.entry_time_ns())
-                                                     : entry->second.saved_time;
-    }
+    const WallTime saved_time =
+        upload.fold_status.ok() ? upload.catalog_time : entry->second.saved_time;
     entry->second = {.saved_token = disk.state_token,
                      .saved_time = saved_time,
                      .has_failed_fold = !upload.fold_status.ok()};
@@ -399,6 +492,12 @@ bool BackupWriter::has_committed_bases(const Upload& upload) const {
         (upload.bases[index] && !state_.points.contains(disk_id))) {
       return false;
     }
+  }
+  // The index that lists the affected disks may not know this upload.
+  if ((work_->repair_time && !upload.image_generations.empty()) ||
+      std::ranges::any_of(damage_reports_.get_damaged_packs(),
+                          [&](const PackId& pack) { return upload.used_packs.contains(pack); })) {
+    return false;
   }
   return !is_rule_enforced("backup.image_base_is_still_committed") ||
          std::ranges::all_of(upload.image_generations, [&](const auto& image) {
@@ -462,12 +561,38 @@ Task<Status> BackupWriter::commit_changes(const SourceCatalog& catalog) {
   }
   if (!are_equal(catalog.project_list, state_.project_list))
     *manifest.mutable_project_list() = catalog.project_list;
-  if (manifest.ByteSizeLong() == 0 && !work_->index_draft) co_return Status();
+  const format::Header& last = state_.header;
+  if (manifest.ByteSizeLong() == 0 && !work_->index_draft &&
+      catalog.version.id == last.catalog_id() &&
+      std::ranges::equal(work_->moving_disk_ids, last.moving_disk_ids()) &&
+      abs(catalog_time_ - make_time(last.catalog_time_ns())) < max_manifest_interval) {
+    co_return Status();
+  }
 
-  *manifest.mutable_header() = state_.make_next_header(Runtime::get_current().get_wall_time());
+  co_await check_damage_reports();
+  *manifest.mutable_header() = make_header(catalog, manifest);
   if (work_->index_draft) convert_to_index(manifest);
   work_->pending_manifest = repository_.encode_manifest(std::move(manifest));
   co_return co_await commit_pending_manifest();
+}
+
+format::Header BackupWriter::make_header(const SourceCatalog& catalog,
+                                         const format::Manifest& manifest) const {
+  // The owners' readings of cluster time differ from the one that this process has.
+  const WallTime now = get_time();
+  WallTime time = now;
+  for (const format::Point& point : manifest.points()) {
+    const WallTime entry_time = make_time(point.entry_time_ns());
+    if (entry_time <= now + max_clock_skew) time = std::max(time, entry_time);
+  }
+  format::Header header = state_.make_next_header(time);
+  header.set_catalog_id(catalog.version.id);
+  header.set_catalog_revision(catalog.version.revision);
+  header.set_catalog_time_ns(get_time_ns(catalog_time_));
+  header.set_saved_time_ns(get_time_ns(compute_saved_time(/*includes_pending_manifest=*/true)));
+  header.mutable_moving_disk_ids()->Assign(work_->moving_disk_ids.begin(),
+                                           work_->moving_disk_ids.end());
+  return header;
 }
 
 void BackupWriter::convert_to_index(format::Manifest& manifest) const {
@@ -491,9 +616,10 @@ void BackupWriter::convert_to_index(format::Manifest& manifest) const {
 Task<Status> BackupWriter::commit_pending_manifest() {
   const Status status = co_await repository_.commit_manifest(*work_->pending_manifest);
   if (absl::IsAborted(status)) {
-    // The other writer's index lists none of this writer's packs, and its points are the new bases.
-    work_.reset();
-    VARVE_CO_RETURN_IF_ERROR(co_await load_state());
+    work_->pending_manifest.reset();
+    for (Upload& upload : work_->uploads) upload.is_in_manifest = false;
+    VARVE_CO_RETURN_IF_ERROR(co_await follow_other_writer());
+    if (work_ != nullptr) work_->has_lost_commit = true;
   }
   VARVE_CO_RETURN_IF_ERROR(status);
   const StoredManifest manifest = std::exchange(work_->pending_manifest, std::nullopt)->manifest;
@@ -503,15 +629,54 @@ Task<Status> BackupWriter::commit_pending_manifest() {
     return upload.is_in_manifest;
   });
   if (manifest.message.has_index()) {
+    has_other_index_writer_ = false;
     work_->index_draft.reset();
     work_->packs_after_scan.reset();
     work_->sparse_packs = list_sparse_packs(state_.index);
-    if (!work_->is_deleting) work_->tasks.spawn(run_deletion(state_.header.first_number()));
-  } else if (work_->packs_after_scan) {
-    for (const format::PackEntry& entry : manifest.message.packs())
-      work_->packs_after_scan->emplace(PackId::decode(entry.pack()), entry);
+    if (!work_->is_deleting)
+      work_->maintenance_tasks.spawn(run_deletion(state_.header.first_number()));
+  } else {
+    record_new_packs(manifest.message);
   }
   co_return Status();
+}
+
+void BackupWriter::record_new_packs(const format::Manifest& manifest) {
+  if (!work_->packs_after_scan) return;
+  for (const format::PackEntry& entry : manifest.packs())
+    work_->packs_after_scan->emplace(PackId::decode(entry.pack()), entry);
+}
+
+Task<Status> BackupWriter::follow_other_writer() {
+  bool has_index = false;
+  std::set<uint64_t> changed_ids;
+  Status status = co_await repository_.update_state(state_, [&](const format::Manifest& manifest) {
+    has_index |= manifest.has_index();
+    changed_ids.insert(manifest.removed_disk_ids().begin(), manifest.removed_disk_ids().end());
+    for (const format::Point& point : manifest.points()) changed_ids.insert(point.disk().id());
+    record_new_packs(manifest);
+  });
+  status.Update(check_may_write());
+  has_other_index_writer_ |= has_index;
+  // The other writer's index lists none of this writer's packs.
+  if (has_index || has_ended()) {
+    work_.reset();
+    co_return status;
+  }
+  // Its points are the new bases.
+  work_->uploads.remove_if([&](const Upload& upload) {
+    return is_rule_enforced("backup.lost_commit_discards_stale_uploads") &&
+           std::ranges::any_of(upload.disks, [&](const SourceDisk& disk) {
+             return changed_ids.contains(disk.disk.id());
+           });
+  });
+  for (const uint64_t disk_id : changed_ids) {
+    const auto progress = work_->progress.find(disk_id);
+    if (progress == work_->progress.end()) continue;
+    progress->second.saved_token.clear();
+    if (!state_.points.contains(disk_id)) progress->second.saved_time = {};
+  }
+  co_return status;
 }
 
 }  // namespace varve::backup

@@ -3,13 +3,15 @@
 #include <list>
 
 #include "backup/expiry.h"
+#include "backup/pack_damage.h"
 #include "backup/point_uploader.h"
 
 namespace varve::backup {
 
 // Saves the disks of one shard in rounds. A round begins an upload for each changed disk or group,
 // and commits the finished ones in one manifest. The others continue, and join a later manifest.
-// Any number of writers may use one shard, but they repeat each other's work.
+// Any number of writers may use one shard, but they repeat each other's work. A round without
+// changes commits a manifest about once a minute, so that a standby learns the saved time.
 // Thread: one event loop.
 class BackupWriter {
  public:
@@ -26,7 +28,7 @@ class BackupWriter {
   Task<Status> run_round(bool waits_for_all = false);
 
   const BackupState& get_state() const { return state_; }
-  // True if no later round can succeed: after a promotion, or for another cluster.
+  // True if no later round can succeed: after a promotion, or for another source.
   bool has_ended() const;
   // Every write that was acknowledged before this time is committed.
   WallTime get_saved_time() const;
@@ -43,6 +45,7 @@ class BackupWriter {
     std::optional<Status> status;
     Status fold_status;           // Unless it is OK, points lack acknowledged writes.
     bool is_in_manifest = false;  // In Work::pending_manifest.
+    TaskGroup task;
   };
   struct DiskProgress {
     std::string saved_token;
@@ -50,7 +53,7 @@ class BackupWriter {
     bool has_failed = false;  // Its last upload.
     bool has_failed_fold = false;
   };
-  // What a writer discards when another one has changed the state.
+  // What a writer discards when another one has written an index.
   struct Work {
     explicit Work(BackupWriter& writer)
         : packs(writer.repository_, writer.state_, writer.options_),
@@ -74,11 +77,21 @@ class BackupWriter {
     std::optional<IndexDraft> index_draft;
     bool is_deleting = false;
     Status maintenance_error;
-    TaskGroup tasks;
+    // The saved time when damage was found, until the affected disks are saved again.
+    std::optional<WallTime> repair_time;
+    bool has_lost_commit = false;
+    TaskGroup maintenance_tasks;
   };
 
   Task<Status> load_state();
   Status check_may_write() const;
+  WallTime get_time() const { return repository_.get_clock().get_time(); }
+  // Fails, and ends the writer, unless the catalog continues the one that state_ follows.
+  Task<Result<SourceCatalog>> read_catalog();
+  Task<Status> try_run_round(bool waits_for_all);
+  bool has_running_tasks() const;
+  // Counts the uploads of the pending manifest as saved if includes_pending_manifest.
+  WallTime compute_saved_time(bool includes_pending_manifest) const;
   void update_progress(const SourceCatalog& catalog, WallTime catalog_time);
   // Returns the successor, if any, of each saved disk that has been sealed.
   std::map<uint64_t, std::optional<format::Disk>> find_successors(
@@ -98,15 +111,24 @@ class BackupWriter {
   // Folds the acknowledged writes that the points lack. Returns whether upload needs a cut.
   Task<Result<bool>> fold_new_writes(Upload& upload);
   Task<Status> upload_cut(Upload& upload);
+  Task<> check_damage_reports();
+  // True if a pack is known to be damaged, and the last index does not have it replaced.
+  bool has_unindexed_damage() const;
+  bool is_index_due() const;
   void begin_index();
+  void end_finished_repair();
   Task<> run_index_preparation(PackSet unfinished_packs);
   Task<> run_deletion(uint64_t first_number);
   // Removes the uploads that have nothing to commit, and returns the first error of one.
   Status remove_ended_uploads();
   void record_progress(const Upload& upload);
   Task<Status> commit_changes(const SourceCatalog& catalog);
+  format::Header make_header(const SourceCatalog& catalog, const format::Manifest& manifest) const;
   void convert_to_index(format::Manifest& manifest) const;
   Task<Status> commit_pending_manifest();
+  void record_new_packs(const format::Manifest& manifest);
+  // Applies the manifests of another writer, and keeps the uploads that they leave valid.
+  Task<Status> follow_other_writer();
 
   std::vector<Repository*> shards_;
   Repository& repository_;
@@ -114,6 +136,9 @@ class BackupWriter {
   PackWriterOptions options_;
   BackupState state_;
   WallTime catalog_time_;
+  Status source_error_;  // Permanent.
+  DamageReports damage_reports_;
+  bool has_other_index_writer_ = false;
   Condition has_task_ended_;
   std::unique_ptr<Work> work_;
 };

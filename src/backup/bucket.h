@@ -11,6 +11,9 @@
 
 namespace varve::backup {
 
+// The id of every version in a bucket without versioning.
+inline constexpr const char* unversioned_id = "null";
+
 // An empty version_id selects the newest version of key.
 struct ObjectId {
   std::string key;
@@ -48,6 +51,8 @@ class Bucket {
  public:
   virtual ~Bucket() = default;
 
+  // Names the bucket and the prefix.
+  virtual std::string get_location() const = 0;
   // Returns the id of the new version.
   virtual Task<Result<std::string>> put_object(std::string key, Buffer contents,
                                                PutOptions options) = 0;

@@ -68,6 +68,8 @@ std::string format_key(const Key& key) {
 }
 
 Result<Key> parse_key(std::string_view text) {
+  constexpr std::string_view byte_order_mark = "\xef\xbb\xbf";
+  if (text.starts_with(byte_order_mark)) text.remove_prefix(byte_order_mark.size());
   std::string digits(text);
   absl::StripAsciiWhitespace(&digits);
   Key key;

@@ -11,11 +11,14 @@ struct IndexDraft {
   uint64_t first_number = 0;
   // A lost pack or a damaged map. The index has the affected disks saved again from the cluster.
   Status damage;
+  // A lock was not renewed, or first_number was not advanced. The next index is due early.
+  Status error;
 };
 
 // Scans the maps of state, and renews the locks of the live packs. The caller adds the unfinished
-// packs, and those of later points.
-Task<Result<IndexDraft>> prepare_index(Repository& repository, BackupState state);
+// packs, and those of later points. damaged_packs count as lost.
+Task<Result<IndexDraft>> prepare_index(Repository& repository, BackupState state,
+                                       PackSet damaged_packs);
 
 // Returns the bytes of each pack that point needs.
 Task<Result<std::map<PackId, uint64_t>>> measure_live_bytes(Repository& repository,

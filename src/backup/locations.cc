@@ -47,6 +47,10 @@ format::Frame FrameLocation::encode() const {
   return frame;
 }
 
+std::string get_shard_prefix(uint32_t shard_index) {
+  return shard_index == 0 ? std::string() : fmt::format("shards/{}/", shard_index);
+}
+
 std::string get_manifest_key(uint64_t number) {
   return fmt::format("{}{:016x}", manifest_key_prefix, number);
 }

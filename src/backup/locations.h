@@ -12,6 +12,8 @@ namespace varve::backup {
 
 inline constexpr const char* manifest_key_prefix = "manifests/";
 inline constexpr const char* pack_key_prefix = "packs/";
+// The key of a pack follows it.
+inline constexpr const char* damage_report_key_prefix = "damaged/";
 inline constexpr uint32_t max_frame_block_count = 64;
 
 struct PackId {
@@ -50,6 +52,8 @@ struct BlockLocation {
   uint32_t block_index = 0;
 };
 
+// Returns what precedes the keys of a shard, after the backup's prefix.
+std::string get_shard_prefix(uint32_t shard_index);
 std::string get_manifest_key(uint64_t number);
 std::optional<uint64_t> parse_manifest_key(std::string_view key);
 

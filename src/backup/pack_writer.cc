@@ -142,9 +142,10 @@ Task<> PackWriter::upload_pack(OpenPack pack) {
       encrypt_pack, derive_key(repository_.get_master_key(), key), std::move(pack.frames)));
   format::PackEntry& entry = entries_.at(pack.id);
   while (true) {
-    const PutOptions options{.lock_end_time = compute_lock_end_time(
-                                 state_.header.settings(), Runtime::get_current().get_wall_time())};
-    // A failed attempt may have created the version that readers use, so the first lock counts.
+    const PutOptions options{.lock_end_time =
+                                 compute_lock_end_time(state_.header.settings(),
+                                                       repository_.get_clock().get_median_time())};
+    // A failed attempt may have created a version too, so the first lock counts.
     if (options.lock_end_time && entry.lock_end_time_ns() == 0)
       entry.set_lock_end_time_ns(get_time_ns(*options.lock_end_time));
     const Status status =

@@ -6,8 +6,8 @@
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
+#include "base/staging_name.h"
 #include "runtime/combinators.h"
-#include "runtime/runtime.h"
 
 namespace varve::backup {
 namespace {
@@ -22,7 +22,7 @@ RestoreTag make_tag(uint64_t backup_id, const format::Point& point) {
 }
 
 std::string get_standby_prefix(uint64_t backup_id) {
-  return fmt::format("standby-{:016x}-", backup_id);
+  return fmt::format("{}{:016x}-", standby_name_prefix, backup_id);
 }
 
 std::string get_standby_name(uint64_t backup_id, const format::Point& point) {
@@ -95,71 +95,109 @@ Task<Status> fill_disk(Repository& repository, Target& target, std::string name,
 }
 
 // Returns the image that point begins with, if the target has it and it is not larger.
-const RestoredImage* find_restored_image(const RestorePlan& plan, const TargetDisks& disks,
-                                         const format::Point& point) {
+const TargetDisks::value_type* find_restored_image(const RestorePlan& plan,
+                                                   const TargetDisks& disks,
+                                                   const format::Point& point) {
   const auto image = plan.images.find(point.image_id());
   if (image == plan.images.end()) return nullptr;
   const auto disk = disks.find(image->second.name);
   const bool is_usable = disk != disks.end() && disk->second.tag == image->second.tag &&
+                         disk->second.is_tag_trusted &&
                          disk->second.size_bytes <= point.size_bytes();
-  return is_usable ? &image->second : nullptr;
+  return is_usable ? &*disk : nullptr;
 }
 
 Task<Status> restore_disk(Repository& repository, Target& target, uint64_t backup_id,
-                          const format::Point& point, const RestoredImage* image) {
-  const std::string name =
-      make_scoped_name(get_project_name(point.disk().name()),
-                       fmt::format("restore-{:016x}", Runtime::get_current().get_random()));
+                          const format::Point& point, const TargetDisks::value_type* image) {
+  const std::string name = target.make_temporary_name(point.disk().name());
   std::optional<uint64_t> base_generation;
   if (image != nullptr) {
-    VARVE_CO_RETURN_IF_ERROR(co_await target.clone_image(image->name, name, point.size_bytes()));
+    VARVE_CO_RETURN_IF_ERROR(co_await target.clone_image(image->first, name, point.size_bytes()));
     base_generation = point.first_generation() - 1;
   } else {
     VARVE_CO_RETURN_IF_ERROR(
-        co_await target.create_staging_disk(name, point.size_bytes(), {}, true));
+        co_await target.create_staging_disk(name, point.size_bytes(), /*is_temporary=*/true));
   }
   Status status = co_await fill_disk(repository, target, name, point, base_generation);
-  if (status.ok() || !is_rule_enforced("backup.only_complete_disk_is_published"))
-    status.Update(co_await target.publish_disk(name, point.disk(), make_tag(backup_id, point)));
+  if (status.ok() || !is_rule_enforced("backup.only_complete_disk_is_published")) {
+    status.Update(co_await target.publish_disk(name, point.disk(), make_tag(backup_id, point),
+                                               image != nullptr ? image->second.id : 0));
+  }
   (co_await target.delete_disk(name)).IgnoreError();
   co_return status;
 }
 
 Task<Status> check_disk_is_unchanged(Target& target, std::string name) {
-  VARVE_CO_ASSIGN_OR_RETURN(const bool has_changed, co_await target.has_disk_changed(name));
-  if (!has_changed || !is_rule_enforced("backup.restore_refuses_changed_disk")) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await target.read_position(name));
+  if (position.last_sequence == 0 || !is_rule_enforced("backup.restore_refuses_changed_disk"))
+    co_return Status();
   co_return absl::AlreadyExistsError(
       "the disk has changed since it was restored from this point; delete it, or restore with "
       "--as");
+}
+
+bool has_own_progress(const TargetDisk& disk) {
+  return disk.tag && disk.progress && disk.progress->position.id == disk.id;
+}
+
+bool has_complete_point(const TargetDisk& disk) {
+  return has_own_progress(disk) && disk.progress->pending_generation == disk.tag->generation;
+}
+
+// Returns whether the standby's disk has only blocks of point and of earlier ones.
+Task<Result<bool>> is_usable_base(Target& target, std::string name, const TargetDisk& disk,
+                                  const format::Point& point) {
+  if (!has_own_progress(disk) || disk.progress->pending_generation > point.generation() ||
+      disk.size_bytes > point.size_bytes()) {
+    co_return false;
+  }
+  if (!has_complete_point(disk) || !is_rule_enforced("backup.standby_rewrites_changed_disk"))
+    co_return true;
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await target.read_position(name));
+  if (position == disk.progress->position) co_return true;
+  spdlog::warn("disk={} has changed since its last update, so all of it is written again", name);
+  co_return false;
 }
 
 Task<Status> update_standby_disk(Repository& repository, Target& target, uint64_t backup_id,
                                  const format::Point& point, const TargetDisks& disks) {
   const std::string name = get_standby_name(backup_id, point);
   const RestoreTag tag = make_tag(backup_id, point);
+  RestoreTag former_tag{backup_id, tag.disk_id};
   std::optional<uint64_t> base_generation;
+  uint64_t size_bytes = point.size_bytes();
+  DiskPosition former_position;
   if (const auto found = disks.find(name); found != disks.end()) {
     const TargetDisk& disk = found->second;
-    if (disk.tag == tag) co_return Status();
-    if (disk.tag && disk.tag->generation < tag.generation &&
-        disk.size_bytes <= point.size_bytes()) {
-      const bool has_image_extents = disk.tag->generation >= point.first_generation() ||
+    VARVE_CO_ASSIGN_OR_RETURN(const bool is_usable,
+                              co_await is_usable_base(target, name, disk, point));
+    if (is_usable && disk.tag == tag) co_return Status();
+    if (is_usable) {
+      former_tag = *disk.tag;
+      size_bytes = disk.size_bytes;
+      former_position = disk.progress->position;
+      const bool has_image_extents = former_tag.generation >= point.first_generation() ||
                                      !is_rule_enforced("backup.standby_applies_image_layers");
-      base_generation = has_image_extents ? disk.tag->generation : 0;
-      if (disk.size_bytes < point.size_bytes())
-        VARVE_CO_RETURN_IF_ERROR(co_await target.grow_disk(name, point.size_bytes()));
+      base_generation = has_image_extents ? former_tag.generation : 0;
     } else {
       VARVE_CO_RETURN_IF_ERROR(co_await target.delete_disk(name));
     }
   }
   if (!base_generation) {
-    const RestoreTag empty_tag{backup_id, tag.disk_id};
     VARVE_CO_RETURN_IF_ERROR(
-        co_await target.create_staging_disk(name, point.size_bytes(), empty_tag, false));
+        co_await target.create_staging_disk(name, size_bytes, /*is_temporary=*/false));
+    VARVE_CO_ASSIGN_OR_RETURN(former_position, co_await target.read_position(name));
   }
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await target.set_tag(name, former_tag, {tag.generation, former_position}));
+  if (size_bytes < point.size_bytes())
+    VARVE_CO_RETURN_IF_ERROR(co_await target.grow_disk(name, point.size_bytes()));
   const Status status = co_await fill_disk(repository, target, name, point, base_generation);
   if (is_rule_enforced("backup.tag_follows_complete_point")) VARVE_CO_RETURN_IF_ERROR(status);
-  VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(name, tag));
+  VARVE_CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await target.read_position(name));
+  if (position.id != former_position.id)
+    co_return make_error(StatusCode::kAborted, "disk '{}' was replaced during its update", name);
+  VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(name, tag, {tag.generation, position}));
   co_return status;
 }
 
@@ -167,11 +205,12 @@ Task<Status> delete_standby_disks(Target& target, uint64_t backup_id,
                                   const std::vector<format::Point>& kept_points) {
   VARVE_CO_ASSIGN_OR_RETURN(TargetDisks disks, co_await target.list_disks());
   for (const format::Point& point : kept_points) disks.erase(get_standby_name(backup_id, point));
+  Status status;
   for (const auto& [name, disk] : disks) {
-    if (name.starts_with(get_standby_prefix(backup_id)))
-      VARVE_CO_RETURN_IF_ERROR(co_await target.delete_disk(name));
+    if (name.starts_with(get_standby_prefix(backup_id)) && !is_transient_error(status))
+      status.Update(co_await target.delete_disk(name));
   }
-  co_return Status();
+  co_return status;
 }
 
 // Calls create_disk for each point of plan that is not restored yet.
@@ -183,12 +222,21 @@ Task<Status> create_catalog(Target& target, RestorePlan plan, const TargetDisks&
     project_names.emplace(get_project_name(point.disk().name()));
   for (const std::string& name : project_names)
     VARVE_CO_RETURN_IF_ERROR(co_await target.create_project(name));
-  std::erase_if(plan.points,
-                [&](const format::Point& point) { return disks.contains(point.disk().name()); });
-  VARVE_CO_RETURN_IF_ERROR(co_await apply_to_points(plan.points, std::move(create_disk)));
-  for (const auto& [name, members] : plan.groups)
-    VARVE_CO_RETURN_IF_ERROR(co_await target.create_group(name, members));
-  co_return Status();
+  std::set<std::string> failed_names;
+  Status status =
+      co_await apply_to_points(plan.points, [&](const format::Point& point) -> Task<Status> {
+        const std::string& name = point.disk().name();
+        if (disks.contains(name)) co_return co_await check_disk_is_unchanged(target, name);
+        const Status result = co_await create_disk(point);
+        if (!result.ok()) failed_names.insert(name);
+        co_return result;
+      });
+  const auto has_failed = [&](const std::string& name) { return failed_names.contains(name); };
+  for (const auto& [name, members] : plan.groups) {
+    if (std::ranges::none_of(members, has_failed))
+      status.Update(co_await target.create_group(name, members));
+  }
+  co_return status;
 }
 
 }  // namespace
@@ -249,11 +297,16 @@ Result<RestorePlan> plan_group_restore(const BackupState& state, std::string nam
 }
 
 Task<Status> restore_projects(Target& target, format::ProjectList project_list) {
+  Status first_error;
   for (const format::Project& project : project_list.projects()) {
-    VARVE_CO_RETURN_IF_ERROR(co_await target.create_project(project.name()));
-    VARVE_CO_RETURN_IF_ERROR(co_await target.set_quota(project));
+    Status status = co_await target.create_project(project.name());
+    if (status.ok()) status = co_await target.set_quota(project);
+    if (status.ok()) continue;
+    first_error.Update(
+        make_error(status.code(), "cannot restore project '{}': {}", project.name(), status));
+    if (is_transient_error(status)) break;
   }
-  co_return Status();
+  co_return first_error;
 }
 
 Task<Status> check_names_are_free(Target& target, const RestorePlan& plan) {
@@ -263,38 +316,53 @@ Task<Status> check_names_are_free(Target& target, const RestorePlan& plan) {
 
 Task<Status> run_restore(Repository& repository, Target& target, RestorePlan plan) {
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await create_catalog(target, plan, disks, [&](const format::Point& point) {
-        return restore_disk(repository, target, plan.backup_id, point,
-                            find_restored_image(plan, disks, point));
-      }));
-  // This comes last, so that a repeated restore finishes although some of its disks are in use.
-  co_return co_await apply_to_points(plan.points, [&](const format::Point& point) -> Task<Status> {
-    if (!disks.contains(point.disk().name())) co_return Status();
-    co_return co_await check_disk_is_unchanged(target, point.disk().name());
+  co_return co_await create_catalog(target, plan, disks, [&](const format::Point& point) {
+    return restore_disk(repository, target, plan.backup_id, point,
+                        find_restored_image(plan, disks, point));
   });
 }
 
 Task<Status> update_standby(Repository& repository, Target& target, const BackupState& state) {
-  const RestorePlan plan = plan_restore(state);
-  VARVE_CO_RETURN_IF_ERROR(co_await delete_standby_disks(target, plan.backup_id, plan.points));
+  RestorePlan plan = plan_restore(state);
+  const Status deletion_status = co_await delete_standby_disks(target, plan.backup_id, plan.points);
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
-  co_return co_await apply_to_points(plan.points, [&](const format::Point& point) {
-    return update_standby_disk(repository, target, plan.backup_id, point, disks);
+  std::erase_if(plan.points, [&](const format::Point& point) {
+    const auto disk = disks.find(get_standby_name(plan.backup_id, point));
+    return disk != disks.end() && has_complete_point(disk->second) &&
+           disk->second.tag == make_tag(plan.backup_id, point);
   });
+  VARVE_CO_RETURN_IF_ERROR(co_await apply_to_points(plan.points, [&](const format::Point& point) {
+    return update_standby_disk(repository, target, plan.backup_id, point, disks);
+  }));
+  co_return deletion_status;
 }
 
-Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state) {
-  const RestorePlan plan = plan_restore(state);
+Task<Status> promote_disks(Repository& repository, Target& target, RestorePlan plan) {
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await create_catalog(target, plan, disks, [&](const format::Point& point) -> Task<Status> {
+  co_return co_await create_catalog(
+      target, plan, disks, [&](const format::Point& point) -> Task<Status> {
         VARVE_CO_RETURN_IF_ERROR(
             co_await update_standby_disk(repository, target, plan.backup_id, point, disks));
+        const TargetDisks::value_type* image = find_restored_image(plan, disks, point);
         co_return co_await target.publish_disk(get_standby_name(plan.backup_id, point),
-                                               point.disk(), make_tag(plan.backup_id, point));
-      }));
-  co_return co_await delete_standby_disks(target, plan.backup_id, {});
+                                               point.disk(), make_tag(plan.backup_id, point),
+                                               image != nullptr ? image->second.id : 0);
+      });
+}
+
+Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state,
+                             std::map<uint64_t, RestoredImage> images) {
+  RestorePlan plan = plan_restore(state);
+  plan.images = std::move(images);
+  Status status = co_await promote_disks(repository, target, plan);
+  // A repeated promotion needs the standby's disks of those that have failed.
+  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
+  std::erase_if(plan.points, [&](const format::Point& point) {
+    const auto disk = disks.find(point.disk().name());
+    return disk != disks.end() && disk->second.tag == make_tag(plan.backup_id, point);
+  });
+  status.Update(co_await delete_standby_disks(target, plan.backup_id, plan.points));
+  co_return status;
 }
 
 }  // namespace varve::backup

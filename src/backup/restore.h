@@ -32,18 +32,22 @@ Result<RestorePlan> plan_disk_restore(const BackupState& state, std::string name
 Result<RestorePlan> plan_group_restore(const BackupState& state, std::string name,
                                        std::string new_name);
 
-// Changes nothing if a name is taken. The failure of one disk does not stop the others. A disk
-// that has changed since an earlier call restored it is left as it is, and fails.
+// Changes nothing if a name is taken. The failure of one disk stops neither the others nor their
+// groups. A disk that has changed since an earlier call restored it is left as it is, and fails.
 Task<Status> run_restore(Repository& repository, Target& target, RestorePlan plan);
 
 // Brings the standby's staging disks to state, by applying only the changed blocks. Only one
 // process may update a standby at a time, and state must not be older than that of the last call.
 Task<Status> update_standby(Repository& repository, Target& target, const BackupState& state);
-// Updates the standby to state, which is final, and replaces its staging disks by the real ones.
-Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state);
+// Updates the standby's disks of plan, and creates the real ones from them, as run_restore does.
+Task<Status> promote_disks(Repository& repository, Target& target, RestorePlan plan);
+// Promotes all disks of state, which is final, and then deletes the standby's. images is that of a
+// RestorePlan.
+Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state,
+                             std::map<uint64_t, RestoredImage> images = {});
 
-// Creates the projects, and sets their quotas. Call it last: a project may exceed its quota, and
-// staging disks count against it.
+// Creates the projects, and sets their quotas. Call it last: before cluster version 4, a quota also
+// limits a restore.
 Task<Status> restore_projects(Target& target, format::ProjectList project_list);
 
 // Returns kAlreadyExists if a disk of target has a name of plan, and is not restored from its

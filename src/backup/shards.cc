@@ -15,28 +15,35 @@ Task<Result<bool>> has_only_settings(Repository& repository, format::Settings se
       settings.SerializeAsString() == state.header.settings().SerializeAsString();
 }
 
-// Of the points with equal keys, keeps the one that is_newer than the others.
-template <typename GetKey, typename IsNewer>
-void keep_newest_points(std::vector<BackupState>& states, GetKey get_key, IsNewer is_newer) {
-  std::map<std::invoke_result_t<GetKey, const format::Point&>, const format::Point*> newest_points;
+// Of the points with equal keys, keeps the one with the highest rank.
+template <typename GetKey, typename GetRank>
+void keep_newest_points(std::vector<BackupState>& states, GetKey get_key, GetRank get_rank) {
+  std::map<std::invoke_result_t<GetKey, const format::Point&>,
+           std::pair<const BackupState*, const format::Point*>>
+      newest_points;
   for (const BackupState& state : states) {
     for (const auto& [disk_id, point] : state.points) {
-      const format::Point*& newest = newest_points[get_key(point)];
-      if (newest == nullptr || is_newer(point, *newest)) newest = &point;
+      auto& newest = newest_points[get_key(point)];
+      if (newest.first == nullptr ||
+          get_rank(state, point) > get_rank(*newest.first, *newest.second))
+        newest = {&state, &point};
     }
   }
   for (BackupState& state : states) {
     std::erase_if(state.points, [&](const auto& entry) {
-      return newest_points.at(get_key(entry.second)) != &entry.second;
+      return newest_points.at(get_key(entry.second)).second != &entry.second;
     });
   }
 }
 
-}  // namespace
-
-std::string get_shard_prefix(uint32_t shard_index) {
-  return shard_index == 0 ? std::string() : fmt::format("shards/{}/", shard_index);
+// Returns the time of the last catalog that assigned the disk of point to the shard of state, or
+// zero if a later one did not. An image can belong to several shards.
+int64_t get_assignment_time_ns(const BackupState& state, const format::Point& point) {
+  const bool is_assigned = !point.disk().is_image() && !state.is_moving_disk(point.disk().id());
+  return is_assigned ? state.header.catalog_time_ns() : 0;
 }
+
+}  // namespace
 
 uint32_t get_shard_count(const format::Settings& settings) {
   return std::max(settings.shard_count(), 1U);
@@ -54,7 +61,8 @@ uint32_t get_shard_index(const format::Disk& disk, uint32_t shard_count) {
 Task<Status> initialize_shards(std::vector<Repository*> repositories, format::Settings settings) {
   settings.set_shard_count(repositories.size());
   // The backup exists once shard 0 does, so that one comes last. If it exists, it gives the error.
-  VARVE_CO_ASSIGN_OR_RETURN(const auto numbers, co_await repositories.front()->list_manifests(0));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto numbers,
+                            co_await repositories.front()->get_resolver().list_manifests(0));
   for (size_t index = numbers.empty() ? repositories.size() : 1; index-- > 0;) {
     settings.set_shard_index(index);
     settings.set_backup_id(Runtime::get_current().get_random());
@@ -88,21 +96,23 @@ std::map<uint64_t, uint32_t> select_shard_disks(SourceCatalog& catalog,
 }
 
 bool is_newer_point(const format::Point& point, const format::Point& other) {
-  // Only cut_time_ns comes from the clock of a writer's host.
   return std::tuple(point.entry_time_ns(), point.sequence(), point.cut_time_ns()) >
          std::tuple(other.entry_time_ns(), other.sequence(), other.cut_time_ns());
 }
 
 void remove_superseded_points(std::vector<BackupState>& states) {
   if (states.size() == 1) return;
+  // A disk that returns to its former shard without a write gets no new point there.
   keep_newest_points(
-      states, [](const format::Point& point) { return point.disk().id(); }, is_newer_point);
+      states, [](const format::Point& point) { return point.disk().id(); },
+      [](const BackupState& state, const format::Point& point) {
+        return std::tuple(point.entry_time_ns(), point.sequence(),
+                          get_assignment_time_ns(state, point), point.cut_time_ns());
+      });
   // One shard has saved a new disk before another has noticed the deletion that freed its name.
   keep_newest_points(
       states, [](const format::Point& point) { return point.disk().name(); },
-      [](const format::Point& point, const format::Point& other) {
-        return point.cut_time_ns() > other.cut_time_ns();
-      });
+      [](const BackupState& /*state*/, const format::Point& point) { return point.cut_time_ns(); });
 }
 
 }  // namespace varve::backup

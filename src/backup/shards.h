@@ -10,8 +10,6 @@ namespace varve::backup {
 
 inline constexpr uint32_t max_shard_count = 256;
 
-// Returns what precedes the keys of a shard, after the backup's prefix.
-std::string get_shard_prefix(uint32_t shard_index);
 uint32_t get_shard_count(const format::Settings& settings);
 uint32_t get_shard_index(const format::Disk& disk, uint32_t shard_count);
 

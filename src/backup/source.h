@@ -15,12 +15,21 @@ struct SourceDisk {
   uint64_t image_id = 0;  // Of an image from which the disk probably differs little, or zero.
   bool may_have_unfolded_writes = false;
   uint64_t predecessor_id = 0;  // Of the sealed disk that it replaces, or zero.
+  WallTime creation_time = {};
+};
+
+// A cluster that is deployed again from its configuration has the same cluster id, but not this id.
+struct CatalogVersion {
+  uint64_t id = 0;  // Zero before cluster version 4.
+  int64_t revision = 0;
 };
 
 struct SourceCatalog {
   std::vector<SourceDisk> disks;
   format::ProjectList project_list;
   std::vector<uint64_t> sealed_disk_ids;  // An accepted loss has deleted them.
+  CatalogVersion version = {};
+  uint64_t rewound_id = 0;  // The former id of a catalog that has returned to an earlier revision.
 };
 
 struct BlockRange {
@@ -47,7 +56,11 @@ class Source {
   virtual ~Source() = default;
 
   virtual std::string get_cluster_id() const = 0;
-  virtual Task<Result<SourceCatalog>> read_catalog() = 0;
+  virtual Task<Result<WallTime>> read_cluster_time() = 0;
+  // A catalog that is older than saved_version replaces its id.
+  virtual Task<Result<SourceCatalog>> read_catalog(CatalogVersion saved_version) = 0;
+  // Also finds a disk that is deleted, or is excluded from the backup.
+  virtual Task<Result<bool>> has_disk(format::Disk disk) = 0;
   // Returns a sequence that includes every acknowledged write.
   virtual Task<Result<uint64_t>> read_last_sequence(format::Disk disk) = 0;
   // Returns once the folded state includes sequence.

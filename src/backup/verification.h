@@ -14,7 +14,8 @@ struct VerificationReport {
 
 // Checks the chain of all manifests that have not expired, the presence and size of their packs,
 // the maps of the newest points, and the locks of the objects that those need. It decrypts all
-// packs if is_full, and otherwise a random sample. An error means that the check did not finish.
+// packs if is_full, and otherwise a random sample, and reports the damaged ones to the writer. An
+// error means that the check did not finish.
 Task<Result<VerificationReport>> verify_backup(Repository& repository, bool is_full);
 
 }  // namespace varve::backup

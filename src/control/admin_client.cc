@@ -26,6 +26,11 @@ AdminClient::AdminClient(Runtime& runtime, const rpc::TlsContext* tls, AdminClie
       first_address_index_(options_.first_address_index.value_or(runtime.get_random()) %
                            options_.control_addresses.size()) {}
 
+void AdminClient::add_address(const std::string& control_address) {
+  if (std::ranges::count(options_.control_addresses, control_address) == 0)
+    options_.control_addresses.push_back(control_address);
+}
+
 Task<Result<AdminClient::Peer>> AdminClient::send_hello(std::string address, Duration timeout,
                                                         bool probes_etcd) {
   admin::HelloRequest request;
@@ -51,7 +56,7 @@ Task<Result<AdminClient::Peer>> AdminClient::select_peer(RequiredRelease release
   Status error;
   Condition has_response;
   const auto try_address = [&](size_t address_index) -> Task<> {
-    const std::string& address = options_.control_addresses[address_index];
+    const std::string address = options_.control_addresses[address_index];  // The list can grow.
     Result<Peer> peer =
         co_await send_hello(address, options_.connect_timeout, /*probes_etcd=*/true);
     if (peer.ok()) peer->required_release = release;

@@ -31,6 +31,9 @@ class AdminClient {
  public:
   AdminClient(Runtime& runtime, const rpc::TlsContext* tls, AdminClientOptions options);
 
+  // For a process that may outlast the configured nodes. It ignores a known address.
+  void add_address(const std::string& control_address);
+
   Task<Result<admin::QueryResponse>> run_query(admin::Query query);
   // Applies change at most once. kUnknown means that it may or may not have taken effect. Nothing
   // of it is applied after the return, unless the error names an id for settle_change.

@@ -45,6 +45,7 @@ inline admin::Disk convert_disk(const disk::DiskRecord& record, NodeId owner_id)
   *disk.mutable_label_list() = record.settings().label_list();
   disk.set_is_published(record.settings().is_published());
   disk.set_is_excluded_from_backup(record.settings().is_excluded_from_backup());
+  disk.set_restored_from(record.restored_from());
   disk.set_owner_node_id(get_value(owner_id));
   return disk;
 }

@@ -6,12 +6,51 @@
 #include "history/disk_diff.h"
 #include "history/history_queries.h"
 #include "meta/forced_recovery.h"
+#include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
 namespace {
 
 constexpr size_t max_concurrent_table_count = 32;
+constexpr size_t max_step_record_count = 500;
+constexpr const char* catalog_identity_key = "catalog_identity";
+
+// revision is current, and was read after the request had arrived.
+Task<Result<admin::CatalogIdentity>> update_catalog_identity(meta::NodeContext context,
+                                                             admin::ListHeads request,
+                                                             meta::Revision revision) {
+  const auto update = [&](meta::Versioned<admin::CatalogIdentity>& record) {
+    admin::CatalogIdentity& identity = record.value;
+    const bool is_rewound = identity.id() == request.saved_catalog_id() &&
+                            get_value(revision) < request.saved_revision();
+    if (is_rewound) identity.set_rewound_id(identity.id());
+    if (is_rewound || identity.id() == 0)
+      identity.set_id(std::max<uint64_t>(context.runtime.get_random(), 1));
+    return Status();
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(const auto record,
+                            co_await meta::update_message<admin::CatalogIdentity>(
+                                context.meta, {}, catalog_identity_key, update));
+  co_return record.value;
+}
+
+Task<Result<admin::CatalogPage>> begin_listing(meta::NodeContext context,
+                                               admin::ListHeads request) {
+  admin::CatalogPage page;
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
+                            co_await disk::read_current_revision(context.meta));
+  page.set_revision(get_value(revision));
+  if (context.membership.has_version(meta::ClusterVersion::v4)) {
+    VARVE_CO_ASSIGN_OR_RETURN(*page.mutable_identity(),
+                              co_await update_catalog_identity(context, request, revision));
+  }
+  for (const auto& [id, node] : context.membership.get_nodes()) {
+    if (!node.is_removed() && !node.nbd_address().empty())
+      page.add_control_addresses(node.control_address());
+  }
+  co_return page;
+}
 
 // Omits the tables that cannot be read, so that they delay the backup of no other disk.
 Task<std::map<StreamId, disk::StreamTable>> load_stream_tables(store::ObjectStore& store,
@@ -72,26 +111,48 @@ Task<Result<std::unique_ptr<history::BlockMap>>> open_block_map(DiskAdminProxy d
 }  // namespace
 
 Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
-                                                   store::ObjectStore& store) {
+                                                   store::ObjectStore& store,
+                                                   admin::ListHeads request) {
   VARVE_CO_RETURN_IF_ERROR(
       co_await context.membership.check_upgrade_is_complete(meta::ClusterVersion::v3, "a backup"));
-  VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog,
-                            co_await disk::read_catalog(context.meta));
-  VARVE_CO_ASSIGN_OR_RETURN(auto group_names,
-                            co_await disk::read_group_names(context.meta, catalog.revision));
-  const auto tables = co_await load_stream_tables(store, catalog.streams);
   admin::QueryResponse response;
-  for (const auto& [record, revision] : catalog.disks) {
-    if ((record.is_deleted() && !record.is_sealed()) || record.is_temporary()) continue;
-    admin::DiskHead& head = *response.add_heads();
-    const auto stream = catalog.streams.find(StreamId{record.owner_stream_id()});
-    *head.mutable_disk() = convert_disk(
-        record, NodeId{stream == catalog.streams.end() ? 0 : stream->second.value.node_id()});
-    head.set_head(find_head(record, tables));
-    head.set_source_image_id(record.source_image_id());
-    head.set_group_name(group_names[DiskId{record.id()}]);
+  admin::CatalogPage& page = *response.mutable_catalog();
+  page.set_revision(request.revision());
+  if (request.revision() == 0) {
+    VARVE_CO_ASSIGN_OR_RETURN(page, co_await begin_listing(context, request));
   }
-  const Status status = co_await check_state_may_be_saved(context, catalog.revision);
+  const meta::Revision revision{page.revision()};
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::StreamRecords streams,
+                            co_await disk::read_stream_records(context.meta, revision));
+  VARVE_CO_ASSIGN_OR_RETURN(auto group_names,
+                            co_await disk::read_group_names(context.meta, revision));
+  const auto tables = co_await load_stream_tables(store, streams);
+  std::string after_key = disk::get_disk_key(DiskId{request.after_id()});
+  uint64_t size_bytes = 0;
+  for (bool has_more = true; has_more && page.next_after_id() == 0;) {
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing,
+                              co_await context.meta.list_page(disk::disk_key_prefix, after_key,
+                                                              max_step_record_count, revision));
+    has_more = listing.entries.size() == max_step_record_count;
+    if (has_more) after_key = listing.entries.back().key;
+    for (const meta::KeyValue& entry : listing.entries) {
+      VARVE_CO_ASSIGN_OR_RETURN(const auto record,
+                                parse_message<disk::DiskRecord>(to_bytes(entry.value)));
+      if ((record.is_deleted() && !record.is_sealed()) || record.is_temporary()) continue;
+      admin::DiskHead& head = *response.add_heads();
+      const auto stream = streams.find(StreamId{record.owner_stream_id()});
+      *head.mutable_disk() = convert_disk(
+          record, NodeId{stream == streams.end() ? 0 : stream->second.value.node_id()});
+      head.set_head(find_head(record, tables));
+      head.set_source_image_id(record.source_image_id());
+      head.set_group_name(group_names[DiskId{record.id()}]);
+      size_bytes += head.ByteSizeLong();
+      if (request.page_bytes() == 0 || size_bytes < request.page_bytes()) continue;
+      page.set_next_after_id(record.id());
+      break;
+    }
+  }
+  const Status status = co_await check_state_may_be_saved(context, revision);
   if (absl::IsFailedPrecondition(status)) {
     response.add_warnings(std::string(status.message()));
   } else {

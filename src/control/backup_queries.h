@@ -8,9 +8,11 @@
 namespace varve::control {
 
 // Lists the live and the sealed disks, and the images. The response has a warning if a backup must
-// not save it, but a restore may use it. Reads one table per stream, and nothing per disk.
+// not save it, but a restore may use it. Reads one table per stream, and nothing per disk. From
+// cluster version 4 on, the first page creates or replaces the CatalogIdentity.
 Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
-                                                   store::ObjectStore& store);
+                                                   store::ObjectStore& store,
+                                                   admin::ListHeads request);
 
 // Selects the folded state of one disk, or a cut that includes the folded states of several. It
 // holds their writes only if no cut at a past time is exact.

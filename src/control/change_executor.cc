@@ -1,5 +1,6 @@
 #include "control/change_executor.h"
 
+#include "base/staging_name.h"
 #include "control/admin_client.h"
 #include "control/admin_conversions.h"
 #include "control/attachment_changes.h"
@@ -244,8 +245,14 @@ Task<Result<disk::DiskRecord>> ChangeExecutor::create_disk(admin::NewDisk reques
   if (request.max_iops() != 0) settings.max_iops = request.max_iops();
   if (request.max_bytes_per_second() != 0)
     settings.max_bytes_per_second = request.max_bytes_per_second();
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await check_settings_fit_quota(context_.meta, request.name(), settings));
+  if (request.has_restoration()) {
+    const admin::Restoration& restoration = request.restoration();
+    disk.restoration = {restoration.tag(), DiskId{restoration.source_image_id()}};
+    disk.settings.set_is_published(restoration.is_published() && request.is_image());
+  } else if (!is_staging_name(request.name())) {
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await check_settings_fit_quota(context_.meta, request.name(), settings));
+  }
   if (request.clone_size_bytes() != 0)
     VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.check_upgrade_is_complete(
         meta::ClusterVersion::v3, "a larger clone"));

@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "base/project_name.h"
+#include "base/staging_name.h"
 #include "control/activity_collector.h"
 #include "control/admin_conversions.h"
 #include "control/nbd_addresses.h"
@@ -103,7 +104,8 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_disk_page(admin::ListDisk
   disk::DiskFilter filter{.kind = get_kind(request),
                           .after_name = request.after_name(),
                           .after_id = request.after_id(),
-                          .max_count = page_disk_count_};
+                          .max_count = page_disk_count_,
+                          .includes_staging_disks = !request.omits_staging_disks()};
   if (request.page_size() != 0)
     filter.max_count = std::min<size_t>(filter.max_count, request.page_size());
   if (!request.project_name().empty()) filter.project_name = request.project_name();
@@ -147,7 +149,8 @@ Task<Result<admin::QueryResponse>> DiskInspector::list_busy_disks(admin::ListBus
     // A former owner may not know yet that it is fenced.
     if (!record.exists() || disks[index].activity().counters().epoch() < record.value.epoch() ||
         (!request.project_name().empty() &&
-         get_project_name(record.value.name()) != request.project_name())) {
+         (get_project_name(record.value.name()) != request.project_name() ||
+          is_staging_name(record.value.name())))) {
       continue;
     }
     admin::Disk& disk = *response.add_disks() =

@@ -6,6 +6,7 @@
 
 #include "base/parse.h"
 #include "base/project_name.h"
+#include "base/staging_name.h"
 #include "control/activity_collector.h"
 #include "control/admin_conversions.h"
 #include "control/usage_ledger.h"
@@ -117,6 +118,8 @@ Task<Status> sample_disks(meta::NodeContext context, history::HistoryContext& hi
                           std::span<Account> accounts, meta::Revision revision) {
   std::map<uint64_t, DiskSample*> samples;
   for (Account& account : accounts) {
+    std::erase_if(account.samples,
+                  [](const DiskSample& sample) { return is_staging_name(sample.record.name()); });
     for (DiskSample& sample : account.samples) samples[sample.record.id()] = &sample;
   }
   VARVE_CO_RETURN_IF_ERROR(co_await add_snapshots(context.meta, samples, revision));

@@ -66,6 +66,11 @@ struct BackupFixture {
     source.write_bytes(disk, address * block_size, draw_bytes(block_size));
   }
 
+  void damage_object(const std::string& object_key) {
+    const Buffer& contents = *bucket.objects.at(object_key).front().contents;
+    contents.data()[contents.size() / 2] ^= std::byte{1};
+  }
+
   Result<BackupState> read_state(WallTime time = WallTime::max()) {
     return simulator.run(Repository(bucket, key).read_state_at(time));
   }

@@ -89,7 +89,8 @@ TEST(BackupWriterTest, EveryManifestRestoresUnderAllFaults) {
     ASSERT_OK(fixture.check_latest_restore());
     ASSERT_OK(fixture.check_every_manifest());
     EXPECT_GT(fixture.read_header()->first_number(), 1);
-    ASSERT_OK(fixture.simulator.run(standby_repository.commit_final_manifest(standby_state)));
+    ASSERT_OK(fixture.simulator.run(standby_repository.commit_final_manifest()));
+    ASSERT_OK(fixture.simulator.run(standby_repository.update_state(standby_state)));
     ASSERT_OK(fixture.simulator.run(promote_standby(standby_repository, standby, standby_state)));
     ASSERT_OK(fixture.check_target(standby, standby_state));
   }
@@ -192,6 +193,89 @@ TEST(BackupWriterTest, RefusesAnotherClusterAndASecondInitialization) {
       fixture.simulator.run(Repository(fixture.bucket, Key{}).initialize({}))));
 }
 
+TEST(BackupWriterTest, TheSavedTimeCoversNoUnsavedWriteAfterARestart) {
+  BackupFixture fixture;
+  MemorySource::Disk& slow = fixture.add_filled_disk("slow", 4);
+  MemorySource::Disk& other = fixture.add_filled_disk("other", 4);
+  ASSERT_OK(fixture.run_round());
+  const WallTime saved_time = fixture.process->writer.get_saved_time();
+  slow.stalled_offset = 0;
+  fixture.write_block(slow, 0);
+  for (int count = 0; count < 3; ++count) {
+    fixture.simulator.run_for(30s);
+    fixture.write_block(other, 0);
+    fixture.restart_process();
+    ASSERT_OK(fixture.run_round(false));
+    EXPECT_EQ(fixture.process->writer.get_saved_time(), saved_time);
+    EXPECT_EQ(make_time(fixture.read_header()->saved_time_ns()), saved_time);
+  }
+}
+
+TEST(BackupWriterTest, TheBucketHasTheSavedTimeOfAnIdleSource) {
+  BackupFixture fixture;
+  fixture.add_filled_disk("disk", 4);
+  for (int count = 0; count < 10; ++count) {
+    ASSERT_OK(fixture.run_round(false));
+    EXPECT_GT(make_time(fixture.read_header()->saved_time_ns()),
+              fixture.simulator.get_wall_time() - 45s);
+    fixture.simulator.run_for(30s);
+  }
+}
+
+TEST(BackupWriterTest, ALostCommitKeepsTheUploadsOfOtherDisks) {
+  BackupFixture fixture;
+  MemorySource::Disk& large = fixture.add_filled_disk("large", 1100);
+  MemorySource::Disk& small = fixture.add_filled_disk("small", 4);
+  large.stalled_offset = 1099 * block_size;
+  auto other_process = std::make_unique<BackupFixture::Process>(fixture);
+  for (int count = 0; count < 6; ++count) {
+    fixture.write_block(small, 0);
+    ASSERT_OK(fixture.run_round(false));
+    std::swap(fixture.process, other_process);
+  }
+  large.stalled_offset = UINT64_MAX;
+  ASSERT_OK(fixture.run_round());
+  EXPECT_LE(large.read_bytes, 2 * (1100 * block_size));
+  EXPECT_OK(fixture.check_latest_restore());
+}
+
+TEST(BackupWriterTest, ALostCommitDiscardsAnUploadThatTheOtherWriterHasOvertaken) {
+  expect_rule_is_necessary("backup.lost_commit_discards_stale_uploads", "has gone back", [] {
+    BackupFixture fixture;
+    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+    disk.stalled_offset = 0;
+    VARVE_RETURN_IF_ERROR(fixture.run_round(false));
+    disk.stalled_offset = UINT64_MAX;
+    fixture.write_block(disk, 0);
+    VARVE_RETURN_IF_ERROR(
+        fixture.simulator.run(BackupFixture::Process(fixture).writer.run_round()));
+    VARVE_RETURN_IF_ERROR(fixture.run_round());
+    Repository repository(fixture.bucket, BackupFixture::key);
+    return fixture.simulator.run(repository.visit_manifests(
+        2, fixture.read_header()->number(), [](const StoredManifest& manifest) {
+          const auto& points = manifest.message.points();
+          return points.empty() || points[0].sequence() == 2
+                     ? Status()
+                     : absl::InternalError("the disk has gone back");
+        }));
+  });
+}
+
+TEST(BackupWriterTest, InitializationRefusesAServerThatLocksOrDeletesNothing) {
+  for (const bool ignores_locks : {false, true}) {
+    simulator::Simulator simulator(1);
+    MemoryBucket bucket(simulator);
+    bucket.ignores_locks = ignores_locks;
+    bucket.refuses_deletions = !ignores_locks;
+    format::Settings settings;
+    settings.set_uses_locks(true);
+    EXPECT_THAT(
+        std::string(simulator.run(Repository(bucket, Key{}).initialize(settings)).message()),
+        HasSubstr(ignores_locks ? "does not lock" : "s3:DeleteObject"));
+    EXPECT_FALSE(bucket.objects.contains(get_manifest_key(1)));
+  }
+}
+
 TEST(BackupWriterTest, PacksPrecedeTheirManifest) {
   expect_rule_is_necessary("backup.packs_precede_manifest", "is missing", [] {
     BackupFixture fixture;
@@ -239,18 +323,21 @@ TEST(BackupWriterTest, AGroupAdvancesOnlyAsAWhole) {
 }
 
 TEST(BackupWriterTest, ADeleteMarkerDoesNotForkTheChain) {
-  expect_rule_is_necessary("backup.commit_checks_listing", "does not follow", [] {
+  expect_rule_is_necessary("backup.commit_checks_listing", "has left the chain", [] {
     BackupFixture fixture;
     MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
     VARVE_RETURN_IF_ERROR(fixture.run_round());
     fixture.write_block(disk, 0);
     VARVE_RETURN_IF_ERROR(
         fixture.simulator.run(BackupFixture::Process(fixture).writer.run_round()));
+    const BackupState committed = fixture.read_state().value();
     fixture.bucket.add_version(get_manifest_key(3), std::nullopt);
     for (const uint64_t address : {1, 2}) {
       fixture.write_block(disk, address);
       fixture.run_round().IgnoreError();
     }
+    if (fixture.read_state(make_time(committed.header.time_ns()))->hash != committed.hash)
+      return absl::InternalError("a committed manifest has left the chain");
     return fixture.check_latest_restore();
   });
 }

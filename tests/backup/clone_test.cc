@@ -114,7 +114,8 @@ TEST(CloneTest, AStandbyWithAnEarlierCopyAppliesTheImagesLayers) {
     VARVE_RETURN_IF_ERROR(fixture.run_round());
     fixture.write_block(clone, 1);
     VARVE_RETURN_IF_ERROR(fixture.run_round());
-    VARVE_RETURN_IF_ERROR(fixture.simulator.run(repository.commit_final_manifest(state)));
+    VARVE_RETURN_IF_ERROR(fixture.simulator.run(repository.commit_final_manifest()));
+    VARVE_RETURN_IF_ERROR(fixture.simulator.run(repository.update_state(state)));
     VARVE_RETURN_IF_ERROR(fixture.simulator.run(promote_standby(repository, standby, state)));
     return fixture.check_target(standby, state);
   });

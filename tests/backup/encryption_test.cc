@@ -37,6 +37,7 @@ TEST(EncryptionTest, RefusesARenamedObject) {
 TEST(EncryptionTest, ParsesOnlyWholeKeys) {
   const Key generated = generate_master_key();
   EXPECT_EQ(parse_key(format_key(generated)).value(), generated);
+  EXPECT_EQ(parse_key("\xef\xbb\xbf" + format_key(generated)).value(), generated);
   EXPECT_FALSE(parse_key(format_key(generated).substr(1)).ok());
   EXPECT_FALSE(parse_key(std::string(64, 'g')).ok());
 }

@@ -27,6 +27,11 @@ class MemoryBucket : public Bucket {
     objects[key].push_front({std::to_string(++version_count_), std::move(contents), get_time()});
   }
 
+  // Adds a version that listings show as the oldest, as a client of MinIO can.
+  void add_backdated_version(const std::string& key, Buffer contents) {
+    objects[key].push_back({std::to_string(++version_count_), std::move(contents), WallTime()});
+  }
+
   uint64_t get_stored_bytes() const {
     uint64_t byte_count = 0;
     for (const auto& [key, versions] : objects) {
@@ -44,6 +49,8 @@ class MemoryBucket : public Bucket {
     }
   }
 
+  std::string get_location() const override { return location; }
+
   Task<Result<std::string>> put_object(std::string key, Buffer contents,
                                        PutOptions options) override {
     VARVE_CO_RETURN_IF_ERROR(co_await pass_network(key));
@@ -51,7 +58,7 @@ class MemoryBucket : public Bucket {
     if (options.requires_absent_key && !versions.empty() && versions.front().contents)
       co_return absl::AlreadyExistsError(key);
     add_version(key, Buffer::copy_from(contents));
-    versions.front().lock_end_time = options.lock_end_time.value_or(WallTime());
+    if (!ignores_locks) versions.front().lock_end_time = options.lock_end_time.value_or(WallTime());
     const std::string id = versions.front().id;
     VARVE_CO_RETURN_IF_ERROR(co_await pass_network(key));
     co_return id;
@@ -60,7 +67,7 @@ class MemoryBucket : public Bucket {
   Task<Result<Buffer>> get_object(ObjectId id, std::optional<ByteRange> range) override {
     VARVE_CO_RETURN_IF_ERROR(co_await pass_network(id.key));
     const Version* version = find_version(id);
-    if (version == nullptr || !version->contents) co_return absl::NotFoundError(id.key);
+    if (version == nullptr || !version->contents) co_return Status(missing_version_code, id.key);
     Buffer bytes = Buffer::copy_from(*version->contents);
     if (range) {
       bytes = bytes.slice(std::min(range->offset, bytes.size()));
@@ -72,7 +79,7 @@ class MemoryBucket : public Bucket {
 
   Task<Result<VersionListing>> list_versions(std::string prefix, std::string after_key) override {
     VARVE_CO_RETURN_IF_ERROR(co_await pass_network(prefix));
-    VersionListing listing{.server_time = get_time()};
+    VersionListing listing{.server_time = get_time() + listing_time_offset};
     for (auto entry = objects.lower_bound(std::max(prefix, after_key));
          entry != objects.end() && entry->first.starts_with(prefix); ++entry) {
       if (entry->first == after_key) continue;
@@ -89,7 +96,7 @@ class MemoryBucket : public Bucket {
   Task<Status> delete_version(ObjectId id) override {
     VARVE_CO_RETURN_IF_ERROR(co_await pass_network(id.key));
     const Version* version = find_version(id);
-    if (version != nullptr && version->lock_end_time > get_time())
+    if (refuses_deletions || (version != nullptr && version->lock_end_time > get_time()))
       co_return absl::PermissionDeniedError("the version is locked");
     std::erase_if(objects[id.key], [&](const Version& other) { return other.id == id.version_id; });
     if (objects[id.key].empty()) objects.erase(id.key);
@@ -117,7 +124,12 @@ class MemoryBucket : public Bucket {
   std::function<bool(const std::string& key)> should_fail = [](const std::string&) {
     return false;
   };
+  std::string location = "bucket/";
   Duration clock_offset{};
+  Duration listing_time_offset{};  // As by a proxy that sets the header Date.
+  StatusCode missing_version_code = StatusCode::kNotFound;
+  bool ignores_locks = false;
+  bool refuses_deletions = false;
   uint64_t message_count = 0;
   uint64_t downloaded_bytes = 0;
 

@@ -56,8 +56,17 @@ class MemorySource : public Source {
 
   std::string get_cluster_id() const override { return cluster_id; }
 
-  Task<Result<SourceCatalog>> read_catalog() override {
-    SourceCatalog catalog{.project_list = project_list};
+  Task<Result<WallTime>> read_cluster_time() override {
+    co_return Runtime::get_current().get_wall_time() + clock_offset;
+  }
+
+  Task<Result<bool>> has_disk(format::Disk description) override {
+    co_return disks.contains(description.id());
+  }
+
+  Task<Result<SourceCatalog>> read_catalog(CatalogVersion /*saved_version*/) override {
+    ++version.revision;
+    SourceCatalog catalog{.project_list = project_list, .version = version};
     for (const auto& [id, disk] : disks) {
       if (disk.is_sealed) catalog.sealed_disk_ids.push_back(id);
       if (disk.is_deleted) continue;
@@ -117,6 +126,8 @@ class MemorySource : public Source {
   }
 
   std::string cluster_id = "source";
+  CatalogVersion version{.id = 1};
+  Duration clock_offset{};
   std::map<uint64_t, Disk> disks;
   format::ProjectList project_list;
   uint64_t cut_count = 0;
@@ -162,22 +173,30 @@ class MemoryTarget : public Target {
     RestoreTag tag;
     bool is_temporary = false;
     format::Disk description = {};
-    bool has_changed = false;
+    uint64_t last_sequence = 0;
+    std::optional<StandbyProgress> progress = {};
+    bool is_tag_trusted = true;
+    uint64_t id = 0;
+    uint64_t image_id = 0;
   };
 
   Task<Result<std::map<std::string, TargetDisk>>> list_disks() override {
     std::map<std::string, TargetDisk> listing;
     for (const auto& [name, disk] : disks) {
-      if (!disk.is_temporary) listing[name] = {disk.contents.size(), disk.tag};
+      if (disk.is_temporary) continue;
+      listing[name] = {disk.contents.size(), disk.tag, disk.id, disk.is_tag_trusted, disk.progress};
     }
     co_return listing;
   }
-  Task<Result<bool>> has_disk_changed(std::string name) override {
-    co_return disks.at(name).has_changed;
+  Task<Result<DiskPosition>> read_position(std::string name) override {
+    co_return DiskPosition{disks.at(name).id, disks.at(name).last_sequence};
   }
-  Task<Status> create_staging_disk(std::string name, uint64_t size_bytes, RestoreTag tag,
+  std::string make_temporary_name(std::string_view disk_name) const override {
+    return fmt::format("restore-{}", disk_name);
+  }
+  Task<Status> create_staging_disk(std::string name, uint64_t size_bytes,
                                    bool is_temporary) override {
-    co_return add_disk(name, {std::string(size_bytes, '\0'), tag, is_temporary});
+    co_return add_disk(name, {std::string(size_bytes, '\0'), {}, is_temporary});
   }
   Task<Status> clone_image(std::string image_name, std::string name, uint64_t size_bytes) override {
     std::string contents = disks.at(image_name).contents;
@@ -189,8 +208,9 @@ class MemoryTarget : public Target {
     disks.at(name).contents.resize(size_bytes);
     co_return Status();
   }
-  Task<Status> set_tag(std::string name, RestoreTag tag) override {
+  Task<Status> set_tag(std::string name, RestoreTag tag, StandbyProgress progress) override {
     disks.at(name).tag = tag;
+    disks.at(name).progress = progress;
     co_return Status();
   }
   Task<Status> delete_disk(std::string name) override {
@@ -200,8 +220,12 @@ class MemoryTarget : public Target {
   Task<Result<std::unique_ptr<DiskWriter>>> open_disk(std::string name) override {
     co_return std::make_unique<Writer>(*this, disks.at(name).contents);
   }
-  Task<Status> publish_disk(std::string staging_name, format::Disk disk, RestoreTag tag) override {
-    co_return add_disk(disk.name(), {disks.at(staging_name).contents, tag, false, disk});
+  Task<Status> publish_disk(std::string staging_name, format::Disk disk, RestoreTag tag,
+                            uint64_t image_id) override {
+    co_return add_disk(disk.name(), {.contents = disks.at(staging_name).contents,
+                                     .tag = tag,
+                                     .description = disk,
+                                     .image_id = image_id});
   }
   Task<Status> create_project(std::string name) override {
     projects.try_emplace(name);
@@ -241,8 +265,11 @@ class MemoryTarget : public Target {
   };
 
   Status add_disk(const std::string& name, Disk disk) {
+    disk.id = ++disk_count_;
     return disks.emplace(name, std::move(disk)).second ? Status() : absl::AlreadyExistsError(name);
   }
+
+  uint64_t disk_count_ = 0;
 };
 
 }  // namespace varve::backup

@@ -45,7 +45,7 @@ TEST(RestoreTest, ARepeatedRestoreRefusesAChangedDiskAndFinishesTheOthers) {
     const BackupState state = fixture.read_state().value();
     MemoryTarget target;
     VARVE_RETURN_IF_ERROR(fixture.restore_all(target, state));
-    target.disks.at("changed").has_changed = true;
+    target.disks.at("changed").last_sequence = 1;
     target.disks.erase("other");
     const Status status = fixture.restore_all(target, state);
     if (status.ok()) return absl::InternalError("a changed disk counts as restored");
@@ -55,7 +55,7 @@ TEST(RestoreTest, ARepeatedRestoreRefusesAChangedDiskAndFinishesTheOthers) {
 }
 
 TEST(RestoreTest, IgnoresOverwritesAndDeleteMarkers) {
-  expect_rule_is_necessary("backup.reads_oldest_version", "damaged", [] {
+  expect_rule_is_necessary("backup.tries_each_version", "damaged", [] {
     BackupFixture fixture(1, /*uses_locks=*/true);
     fixture.add_filled_disk("disk", 40);
     VARVE_RETURN_IF_ERROR(fixture.run_round());
@@ -126,6 +126,65 @@ TEST(RestoreTest, AnInvalidManifestBlocksOnlyTheStatesThatNeedIt) {
   }
 }
 
+TEST(RestoreTest, AfterADamagedIndexTheErrorNamesAnEarlierState) {
+  BackupFixture fixture;
+  MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+  ASSERT_OK(fixture.run_round());
+  const WallTime time = make_time(fixture.read_header()->time_ns());
+  ASSERT_OK(fixture.run_daily_rounds(1));
+  fixture.write_block(disk, 0);
+  ASSERT_OK(fixture.run_round());
+  fixture.damage_object(get_manifest_key(fixture.read_header()->index_number()));
+  EXPECT_THAT(std::string(fixture.read_state().status().message()), HasSubstr(format_time(time)));
+  EXPECT_OK(fixture.check_restore(time));
+}
+
+TEST(RestoreTest, VerificationContinuesAfterADamagedManifest) {
+  BackupFixture fixture;
+  MemorySource::Disk& disk = fixture.add_filled_disk("disk", 100);
+  for (int count = 0; count < 3; ++count) {
+    fixture.write_block(disk, 0);
+    ASSERT_OK(fixture.run_round());
+  }
+  const std::string key = find_first_pack(fixture.bucket);
+  fixture.bucket.objects.erase(key);
+  fixture.damage_object(get_manifest_key(3));
+  const Result<VerificationReport> report = fixture.run_verification();
+  ASSERT_OK(report);
+  EXPECT_THAT(report->problems, ElementsAre(HasSubstr(get_manifest_key(3) + "' is damaged"),
+                                            HasSubstr(key + "' is missing")));
+}
+
+TEST(RestoreTest, AFailedDiskStopsOnlyItsOwnGroup) {
+  BackupFixture fixture;
+  fixture.add_filled_disk("lost", 4, "first");
+  ASSERT_OK(fixture.run_round());
+  const std::string key = find_first_pack(fixture.bucket);
+  fixture.add_filled_disk("intact", 4, "second");
+  ASSERT_OK(fixture.run_round());
+  fixture.bucket.objects.erase(key);
+  MemoryTarget target;
+  EXPECT_THAT(std::string(fixture.restore_all(target, fixture.read_state().value()).message()),
+              HasSubstr("cannot restore 'lost'"));
+  EXPECT_THAT(target.groups, ElementsAre(testing::Key("second")));
+}
+
+TEST(RestoreTest, AnImageWithATagThatATokenCanWriteIsNoBase) {
+  BackupFixture fixture;
+  MemorySource::Disk& image = fixture.add_filled_disk("image", 4);
+  image.description.set_is_image(true);
+  fixture.source.add_clone("clone", image);
+  ASSERT_OK(fixture.run_round());
+  const BackupState state = fixture.read_state().value();
+  MemoryTarget target;
+  ASSERT_OK(fixture.restore_all(target, state));
+  target.disks.erase("clone");
+  target.disks.at("image").contents[0] ^= 1;
+  target.disks.at("image").is_tag_trusted = false;
+  ASSERT_OK(fixture.restore_all(target, state));
+  EXPECT_TRUE(target.disks.at("clone").contents == image.states.back().contents);
+}
+
 class Standby {
  public:
   explicit Standby(BackupFixture& fixture)
@@ -136,7 +195,8 @@ class Standby {
     return fixture_.simulator.run(update_standby(repository_, target, state_));
   }
   Status promote_and_check() {
-    VARVE_RETURN_IF_ERROR(fixture_.simulator.run(repository_.commit_final_manifest(state_)));
+    VARVE_RETURN_IF_ERROR(fixture_.simulator.run(repository_.commit_final_manifest()));
+    VARVE_RETURN_IF_ERROR(fixture_.simulator.run(repository_.update_state(state_)));
     VARVE_RETURN_IF_ERROR(fixture_.simulator.run(promote_standby(repository_, target, state_)));
     return fixture_.check_target(target, state_);
   }
@@ -179,6 +239,79 @@ TEST(StandbyTest, RepeatsAnInterruptedUpdate) {
     fixture.bucket.should_fail = [](const std::string&) { return false; };
     return standby.promote_and_check();
   });
+}
+
+TEST(StandbyTest, RewritesADiskThatAnotherClientHasChanged) {
+  expect_rule_is_necessary("backup.standby_rewrites_changed_disk", "wrong contents", [] {
+    for (const bool has_new_point : {false, true}) {
+      BackupFixture fixture;
+      MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+      VARVE_RETURN_IF_ERROR(fixture.run_round());
+      Standby standby(fixture);
+      VARVE_RETURN_IF_ERROR(standby.update_disks());
+      MemoryTarget::Disk& copy = standby.target.disks.begin()->second;
+      copy.contents[0] ^= 1;
+      ++copy.last_sequence;
+      if (has_new_point) fixture.write_block(disk, 1);
+      VARVE_RETURN_IF_ERROR(fixture.run_round());
+      VARVE_RETURN_IF_ERROR(standby.update_disks());
+      VARVE_RETURN_IF_ERROR(standby.promote_and_check());
+    }
+    return Status();
+  });
+}
+
+TEST(StandbyTest, RewritesTheCloneThatReplacesASealedDisk) {
+  for (const bool is_update_interrupted : {false, true}) {
+    BackupFixture fixture;
+    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+    ASSERT_OK(fixture.run_round());
+    Standby standby(fixture);
+    ASSERT_OK(standby.update_disks());
+    fixture.write_block(disk, 1);
+    ASSERT_OK(fixture.run_round());
+    fixture.bucket.should_fail = [&](const std::string& key) {
+      return is_update_interrupted && key.starts_with(pack_key_prefix);
+    };
+    EXPECT_EQ(standby.update_disks().ok(), !is_update_interrupted);
+    fixture.bucket.should_fail = [](const std::string&) { return false; };
+    MemoryTarget::Disk& clone = standby.target.disks.begin()->second;
+    clone.id = 1000;
+    clone.contents[0] ^= 1;
+    EXPECT_OK(standby.promote_and_check());
+  }
+}
+
+TEST(StandbyTest, ARepeatedPromotionRefusesAChangedDisk) {
+  BackupFixture fixture;
+  fixture.add_filled_disk("disk", 4);
+  ASSERT_OK(fixture.run_round());
+  Standby standby(fixture);
+  ASSERT_OK(standby.promote_and_check());
+  standby.target.disks.at("disk").last_sequence = 1;
+  EXPECT_THAT(std::string(standby.promote_and_check().message()), HasSubstr("has changed"));
+}
+
+TEST(StandbyTest, IsPromotedAfterAnInvalidManifest) {
+  // Manifest 3 is the last one.
+  for (const uint64_t invalid_number : {3, 4, 1000}) {
+    SCOPED_TRACE(invalid_number);
+    BackupFixture fixture;
+    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+    ASSERT_OK(fixture.run_round());
+    fixture.write_block(disk, 0);
+    ASSERT_OK(fixture.run_round());
+    Standby follower(fixture);
+    ASSERT_OK(follower.update_disks());
+    fixture.bucket.objects.erase(get_manifest_key(invalid_number));
+    fixture.bucket.add_version(get_manifest_key(invalid_number), Buffer::allocate_zeroed(4));
+    Standby standby(fixture);
+    standby.target = follower.target;
+    ASSERT_OK(standby.promote_and_check());
+    fixture.write_block(disk, 1);
+    EXPECT_FALSE(fixture.run_round().ok());
+    EXPECT_TRUE(fixture.read_header()->is_final());
+  }
 }
 
 TEST(StandbyTest, APromotionDuringARoundStopsTheWriter) {

@@ -12,7 +12,7 @@ constexpr uint32_t shard_count = 3;
 struct ShardedFixture : BackupFixture {
   explicit ShardedFixture(uint64_t seed = 1) : BackupFixture(seed) {
     for (uint32_t index = 0; index < shard_count; ++index)
-      shards.push_back(&repositories.emplace_back(buckets.emplace_back(simulator), key));
+      shards.push_back(&repositories.emplace_back(buckets.emplace_back(simulator), key, index));
     for (uint32_t index = 0; index < shard_count; ++index)
       writers.emplace_back(shards, index, source, pack_options);
   }
@@ -87,6 +87,28 @@ TEST(ShardsTest, ADiskThatChangesItsShardIsInTheBackupThroughout) {
     EXPECT_EQ(fixture.count_points(), 1);
     return {};
   });
+}
+
+TEST(ShardsTest, AMemberThatReturnsIsInItsGroup) {
+  // The group's shard may miss the departure, or the other shard the return.
+  for (const auto& [notices_departure, notices_return] :
+       {std::pair(true, true), std::pair(false, true), std::pair(true, false)}) {
+    ShardedFixture fixture;
+    ASSERT_OK(fixture.initialize());
+    MemorySource::Disk& member = fixture.add_filled_disk("member", 4);
+    move_to_shard(member, 2);
+    const std::string group_name = member.description.group_name();
+    fixture.add_filled_disk("other", 4, group_name);
+    ASSERT_OK(fixture.run_all_shards());
+    member.description.clear_group_name();
+    if (notices_departure) ASSERT_OK(fixture.run_shard(2));
+    ASSERT_OK(fixture.run_shard(1));
+    member.description.set_group_name(group_name);
+    if (notices_return) ASSERT_OK(fixture.run_shard(1));
+    ASSERT_OK(fixture.run_shard(2));
+    EXPECT_THAT(fixture.restore_shards()->groups[group_name],
+                testing::ElementsAre("member", "other"));
+  }
 }
 
 TEST(ShardsTest, AReusedNameDenotesTheNewerDisk) {

@@ -4,7 +4,8 @@ import pytest
 
 pytest.register_assert_rewrite("local_cluster", "workload")
 
-from local_cluster import LocalCluster  # noqa: E402
+from local_cluster import LocalCluster, try_reserve_ports, wait_until  # noqa: E402
+from s3_server import S3Server  # noqa: E402
 
 
 def pytest_collection_modifyitems(items):
@@ -28,6 +29,20 @@ def start_cluster():
 def cluster(start_cluster):
     """A fresh cluster of five nodes."""
     return start_cluster()
+
+
+@pytest.fixture
+def s3_port(monkeypatch):
+    monkeypatch.setenv("no_proxy", "*")
+    port, reservation = wait_until(try_reserve_ports, "a port range was free")
+    with reservation:
+        yield port
+
+
+@pytest.fixture
+def server(tmp_path, s3_port):
+    with S3Server(tmp_path / "s3", s3_port) as running_server:
+        yield running_server
 
 
 @pytest.fixture(params=["--erasure-coding", "--no-erasure-coding"], ids=["stripes", "copies"])

@@ -15,7 +15,7 @@ import pytest
 
 from guest import Guest, GuestFiles
 from local_cluster import BINARY, MEBIBYTE, REPOSITORY, TIMEOUT, LocalCluster, run_program
-from local_cluster import is_listening, try_reserve_ports, wait_until
+from local_cluster import is_listening, wait_until
 from nbd_client import NbdClient, read_export
 from s3_server import S3Server
 from secured_cluster import SecuredCluster
@@ -25,20 +25,6 @@ from test_missing_objects import damage_every_copy, write_disk
 from workload import Workload, stop_and_verify, wait_for_progress
 
 DISK_SIZE = 8 * MEBIBYTE + 512
-
-
-@pytest.fixture
-def s3_port(monkeypatch):
-    monkeypatch.setenv("no_proxy", "*")
-    port, reservation = wait_until(try_reserve_ports, "a port range was free")
-    with reservation:
-        yield port
-
-
-@pytest.fixture
-def server(tmp_path, s3_port):
-    with S3Server(tmp_path / "s3", s3_port) as running_server:
-        yield running_server
 
 
 def change_disk(cluster, name, seed):
@@ -144,6 +130,7 @@ def test_standby_follows_and_its_promotion_ends_the_backup(server, tmp_path, sta
     for _ in range(2):
         standby.run("backup", "promote", config)
     assert follower.wait(TIMEOUT) == 0
+    assert "written again" not in (standby.scratch_directory / "follower.log").read_text()
     assert [disk["name"] for disk in standby.run_json("disk", "list")] == ["web"]
     assert read_disk(standby, "web") == contents
     change_disk(source, "web", 3)

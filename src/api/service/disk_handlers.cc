@@ -32,6 +32,7 @@ Task<Status> list_page(const Call& call, admin::ListDisks filter,
   if (!token.name().empty())
     filter.set_after_name(filter.are_published() ? token.name() : call.scope_name(token.name()));
   filter.set_after_id(token.id());
+  filter.set_omits_staging_disks(true);
   filter.set_are_deleted(request.deleted());
   filter.set_includes_activity(request.activity());
   filter.set_page_size(get_page_size(request.page()));

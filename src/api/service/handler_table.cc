@@ -2,11 +2,13 @@
 
 #include "api/router.h"
 #include "base/project_name.h"
+#include "base/staging_name.h"
 
 namespace varve::api {
 
 std::string ProjectScope::scope_name(std::string_view name) const {
-  return make_scoped_name(project_name, fmt::format("{}/{}", project_name, name));
+  return refuse_staging_name(
+      make_scoped_name(project_name, fmt::format("{}/{}", project_name, name)));
 }
 
 Task<Status> apply_new_change(const Call& call, admin::Change change) {

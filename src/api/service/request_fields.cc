@@ -6,6 +6,7 @@
 
 #include "base/parse.h"
 #include "base/project_name.h"
+#include "base/staging_name.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/disk_point.h"
 
@@ -19,7 +20,8 @@ constexpr std::string_view reference_time_header = "Varve-Time-Ns";
 
 Result<admin::Version> parse_source(const Call& call, const std::string& text) {
   const size_t point_index = std::min(text.find('@'), text.size());
-  const std::string name = make_scoped_name(call.project_name, text.substr(0, point_index));
+  const std::string name =
+      refuse_staging_name(make_scoped_name(call.project_name, text.substr(0, point_index)));
   VARVE_ASSIGN_OR_RETURN(const WallTime now, get_header_time(call, reference_time_header));
   VARVE_ASSIGN_OR_RETURN(const disk::DiskVersion parsed,
                          disk::parse_disk_version(name + text.substr(point_index), now));

@@ -9,13 +9,34 @@ constexpr Duration connect_timeout = 30s;
 // Of the connection, since a request can wait behind others for a disk's bandwidth limit.
 constexpr Duration progress_timeout = 30s;
 constexpr int max_failure_count = 10;
+constexpr uint64_t head_page_size = 8 * mebibyte;
 
 }  // namespace
 
-Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster) {
-  admin::Query query;
-  query.mutable_list_heads();
-  co_return co_await cluster.admin.run_query(query);
+Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster, admin::ListHeads request) {
+  request.set_page_bytes(head_page_size);
+  admin::QueryResponse listing;
+  while (true) {
+    admin::Query query;
+    *query.mutable_list_heads() = request;
+    Result<admin::QueryResponse> response = co_await cluster.admin.run_query(query);
+    // A node of an earlier release knows no field of the request, and returns all heads at once.
+    if (absl::IsUnimplemented(response.status())) {
+      query.mutable_list_heads()->Clear();
+      response = co_await cluster.admin.run_query(query);
+    }
+    VARVE_CO_ASSIGN_OR_RETURN(admin::QueryResponse page, std::move(response));
+    if (!page.has_catalog()) co_return page;
+    listing.mutable_heads()->MergeFrom(page.heads());
+    listing.mutable_warnings()->MergeFrom(page.warnings());
+    if (!listing.has_catalog()) *listing.mutable_catalog() = page.catalog();
+    if (page.catalog().next_after_id() == 0) break;
+    request.set_revision(page.catalog().revision());
+    request.set_after_id(page.catalog().next_after_id());
+  }
+  for (const std::string& address : listing.catalog().control_addresses())
+    cluster.admin.add_address(address);
+  co_return listing;
 }
 
 Task<Status> ExportConnection::connect_client() {

@@ -15,8 +15,9 @@ struct ClusterAccess {
   std::string cluster_id;
 };
 
-// See control::list_disk_heads.
-Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster);
+// Returns all pages of control::list_disk_heads as one, and passes the addresses of the cluster's
+// nodes to cluster.admin.
+Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster, admin::ListHeads request = {});
 
 // An NBD connection that continues on another server when its own fails. It repeats requests, so
 // overlapping writes must have equal contents.

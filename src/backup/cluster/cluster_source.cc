@@ -3,8 +3,10 @@
 #include <absl/strings/numbers.h>
 
 #include "backup/locations.h"
+#include "base/staging_name.h"
 #include "disk/catalog/disk_point.h"
 #include "disk/catalog/labels.h"
+#include "exports/unlimited_name.h"
 
 namespace varve::backup {
 namespace {
@@ -51,6 +53,7 @@ format::Project convert_project(const disk::ProjectRecord& record) {
   project.set_max_retention_ns(record.quota().max_retention_ns());
   project.set_max_iops(record.quota().max_iops());
   project.set_max_bytes_per_second(record.quota().max_bytes_per_second());
+  project.set_max_history_bytes(record.quota().max_history_bytes());
   return project;
 }
 
@@ -76,10 +79,11 @@ std::optional<admin::Query> make_diff_query(const format::Point& point, const fo
 class ClusterState : public SourceState {
  public:
   ClusterState(ClusterAccess cluster, const format::Point& point,
-               const std::optional<format::Point>& base)
+               const std::optional<format::Point>& base, std::string_view export_prefix)
       : admin_(cluster.admin),
         connection_(std::move(cluster), get_qualified_name(point.disk()),
-                    fmt::format("{}@{}", get_qualified_name(point.disk()), point.sequence())),
+                    fmt::format("{}{}@{}", export_prefix, get_qualified_name(point.disk()),
+                                point.sequence())),
         has_base_(base.has_value()) {
     if (base) diff_query_ = make_diff_query(point, *base);
   }
@@ -159,12 +163,23 @@ class ClusterState : public SourceState {
 
 }  // namespace
 
-Task<Result<SourceCatalog>> ClusterSource::read_catalog() {
-  SourceCatalog catalog;
-  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_heads(cluster_));
+Task<Result<WallTime>> ClusterSource::read_cluster_time() {
+  VARVE_CO_ASSIGN_OR_RETURN(const int64_t time_ns, co_await cluster_.admin.read_cluster_time_ns());
+  co_return make_time(time_ns);
+}
+
+Task<Result<SourceCatalog>> ClusterSource::read_catalog(CatalogVersion saved_version) {
+  admin::ListHeads request;
+  request.set_saved_catalog_id(saved_version.id);
+  request.set_saved_revision(saved_version.revision);
+  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_heads(cluster_, request));
   if (!listing.warnings().empty()) co_return absl::FailedPreconditionError(listing.warnings(0));
+  SourceCatalog catalog{
+      .version = {listing.catalog().identity().id(), listing.catalog().revision()},
+      .rewound_id = listing.catalog().identity().rewound_id()};
+  has_version_4_ = catalog.version.id != 0;
   for (const admin::DiskHead& head : listing.heads()) {
-    if (head.disk().is_excluded_from_backup()) continue;
+    if (head.disk().is_excluded_from_backup() || is_staging_name(head.disk().name())) continue;
     if (head.disk().has_deleted_at_ns()) {
       catalog.sealed_disk_ids.push_back(head.disk().id());
       continue;
@@ -174,7 +189,8 @@ Task<Result<SourceCatalog>> ClusterSource::read_catalog() {
          .state_token = head.head(),
          .image_id = head.source_image_id(),
          .may_have_unfolded_writes = head.disk().owner_node_id() != 0 || head.head().empty(),
-         .predecessor_id = find_predecessor_id(head.disk())});
+         .predecessor_id = find_predecessor_id(head.disk()),
+         .creation_time = make_time(head.disk().created_at_ns())});
   }
   admin::Query query;
   query.mutable_list_projects()->set_page_size(project_page_size);
@@ -187,6 +203,13 @@ Task<Result<SourceCatalog>> ClusterSource::read_catalog() {
     has_more = page.projects_size() == project_page_size;
   }
   co_return catalog;
+}
+
+Task<Result<bool>> ClusterSource::has_disk(format::Disk disk) {
+  const Status status = (co_await cluster_.admin.describe_disk(get_qualified_name(disk))).status();
+  if (absl::IsNotFound(status)) co_return false;
+  VARVE_CO_RETURN_IF_ERROR(status);
+  co_return true;
 }
 
 Task<Result<uint64_t>> ClusterSource::read_last_sequence(format::Disk disk) {
@@ -229,7 +252,8 @@ Task<Result<WallTime>> ClusterSource::read_entry_time(format::Disk disk, uint64_
 
 Task<Result<std::unique_ptr<SourceState>>> ClusterSource::open_state(
     format::Point point, std::optional<format::Point> base) {
-  auto state = std::make_unique<ClusterState>(cluster_, point, base);
+  auto state = std::make_unique<ClusterState>(cluster_, point, base,
+                                              has_version_4_ ? exports::unlimited_name_prefix : "");
   VARVE_CO_RETURN_IF_ERROR(co_await state->open_export());
   co_return std::move(state);
 }

@@ -11,7 +11,9 @@ class ClusterSource : public Source {
   explicit ClusterSource(ClusterAccess cluster) : cluster_(std::move(cluster)) {}
 
   std::string get_cluster_id() const override { return cluster_.cluster_id; }
-  Task<Result<SourceCatalog>> read_catalog() override;
+  Task<Result<WallTime>> read_cluster_time() override;
+  Task<Result<SourceCatalog>> read_catalog(CatalogVersion saved_version) override;
+  Task<Result<bool>> has_disk(format::Disk disk) override;
   Task<Result<uint64_t>> read_last_sequence(format::Disk disk) override;
   Task<Status> fold_writes(format::Disk disk, uint64_t sequence) override;
   Task<Result<std::vector<uint64_t>>> select_cut(std::vector<format::Disk> disks) override;
@@ -21,6 +23,7 @@ class ClusterSource : public Source {
 
  private:
   ClusterAccess cluster_;
+  bool has_version_4_ = false;  // As of the last catalog.
 };
 
 }  // namespace varve::backup

@@ -4,6 +4,8 @@
 #include <absl/strings/str_split.h>
 
 #include "base/project_name.h"
+#include "base/staging_name.h"
+#include "disk/catalog/labels.h"
 
 namespace varve::backup {
 namespace {
@@ -13,10 +15,11 @@ constexpr const char* tag_label_key = "restored-from";
 constexpr Duration staging_retention = 1min;
 constexpr uint64_t max_zeroed_length = gibibyte;
 
-disk::LabelList make_labels(const format::Disk& disk, RestoreTag tag) {
+// tag_text replaces the label with tag_label_key, unless it is empty.
+disk::LabelList make_labels(const format::Disk& disk, const std::string& tag_text = {}) {
   std::map<std::string, std::string> values;
   for (const format::Label& label : disk.labels()) values[label.key()] = label.value();
-  values[tag_label_key] = fmt::format("{:x}-{:x}-{:x}", tag.backup_id, tag.disk_id, tag.generation);
+  if (!tag_text.empty()) values[tag_label_key] = tag_text;
   disk::LabelList list;
   for (const auto& [key, value] : values) {
     disk::Label& label = *list.add_labels();
@@ -26,15 +29,30 @@ disk::LabelList make_labels(const format::Disk& disk, RestoreTag tag) {
   return list;
 }
 
-std::optional<RestoreTag> find_tag(const disk::LabelList& list) {
-  const auto label = std::ranges::find(list.labels(), tag_label_key, &disk::Label::key);
-  if (label == list.labels().end()) return std::nullopt;
-  const std::vector<std::string> parts = absl::StrSplit(label->value(), '-');
-  RestoreTag tag;
-  const bool is_valid = parts.size() == 3 && absl::SimpleHexAtoi(parts[0], &tag.backup_id) &&
-                        absl::SimpleHexAtoi(parts[1], &tag.disk_id) &&
-                        absl::SimpleHexAtoi(parts[2], &tag.generation);
-  return is_valid ? std::optional(tag) : std::nullopt;
+std::string format_tag(RestoreTag tag) {
+  return fmt::format("{:x}-{:x}-{:x}", tag.backup_id, tag.disk_id, tag.generation);
+}
+
+// Before cluster version 4, every tag is a label.
+TargetDisk convert_disk(const admin::Disk& source) {
+  TargetDisk disk{.size_bytes = source.size_bytes(), .id = source.id()};
+  std::string_view tag_text = source.restored_from();
+  const auto& labels = source.label_list().labels();
+  if (const auto label = std::ranges::find(labels, tag_label_key, &disk::Label::key);
+      tag_text.empty() && label != labels.end()) {
+    // The clone of a sealed disk has its labels, but not necessarily its contents.
+    if (std::ranges::count(labels, disk::sealed_disk_label_key, &disk::Label::key) != 0)
+      return disk;
+    tag_text = label->value();
+    disk.is_tag_trusted = is_staging_name(source.name());
+  }
+  std::vector<uint64_t> numbers;
+  for (const auto part : absl::StrSplit(std::string(tag_text), '-')) {
+    if (!absl::SimpleHexAtoi(part, &numbers.emplace_back())) return disk;
+  }
+  if (numbers.size() >= 3) disk.tag = {numbers[0], numbers[1], numbers[2]};
+  if (numbers.size() == 6) disk.progress = {numbers[3], {numbers[4], numbers[5]}};
+  return disk;
 }
 
 class ExportWriter : public DiskWriter {
@@ -75,28 +93,35 @@ Task<Status> ClusterTarget::apply_change(admin::Change change) {
 
 Task<Result<std::map<std::string, TargetDisk>>> ClusterTarget::list_disks() {
   VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_heads(cluster_));
+  has_version_4_ = listing.catalog().identity().id() != 0;
   std::map<std::string, TargetDisk> disks;
   for (const admin::DiskHead& head : listing.heads()) {
-    if (head.disk().has_deleted_at_ns()) continue;
-    disks[head.disk().name()] = {head.disk().size_bytes(), find_tag(head.disk().label_list())};
+    if (!head.disk().has_deleted_at_ns()) disks[head.disk().name()] = convert_disk(head.disk());
   }
   co_return disks;
 }
 
-Task<Result<bool>> ClusterTarget::has_disk_changed(std::string name) {
+Task<Result<DiskPosition>> ClusterTarget::read_position(std::string name) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await cluster_.admin.describe_disk(name));
-  co_return details.last_sequence() != 0;
+  co_return DiskPosition{details.disk().id(), details.last_sequence()};
+}
+
+std::string ClusterTarget::make_temporary_name(std::string_view disk_name) const {
+  const std::string name =
+      fmt::format("{}{:016x}-{:016x}", restore_name_prefix, cluster_.runtime.get_random(),
+                  cluster_.runtime.get_random());
+  // A node of an earlier release applies the quota and the tokens of the name's project.
+  return has_version_4_ ? name : make_scoped_name(get_project_name(disk_name), name);
 }
 
 Task<Status> ClusterTarget::create_staging_disk(std::string name, uint64_t size_bytes,
-                                                RestoreTag tag, bool is_temporary) {
+                                                bool is_temporary) {
   admin::Change change;
   admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
   disk.set_name(std::move(name));
   disk.set_size_bytes(size_bytes);
   disk.set_is_temporary(is_temporary);
   disk.set_retention_ns(staging_retention.count());
-  *disk.mutable_label_list() = make_labels({}, tag);
   return apply_change(std::move(change));
 }
 
@@ -121,11 +146,12 @@ Task<Status> ClusterTarget::grow_disk(std::string name, uint64_t size_bytes) {
   return apply_change(std::move(change));
 }
 
-Task<Status> ClusterTarget::set_tag(std::string name, RestoreTag tag) {
+Task<Status> ClusterTarget::set_tag(std::string name, RestoreTag tag, StandbyProgress progress) {
   admin::Change change;
   change.mutable_change_settings()->set_name(std::move(name));
   *change.mutable_change_settings()->mutable_label_change()->mutable_label_list() =
-      make_labels({}, tag);
+      make_labels({}, fmt::format("{}-{:x}-{:x}-{:x}", format_tag(tag), progress.pending_generation,
+                                  progress.position.id, progress.position.last_sequence));
   return apply_change(std::move(change));
 }
 
@@ -141,7 +167,7 @@ Task<Result<std::unique_ptr<DiskWriter>>> ClusterTarget::open_disk(std::string n
 }
 
 Task<Status> ClusterTarget::publish_disk(std::string staging_name, format::Disk disk,
-                                         RestoreTag tag) {
+                                         RestoreTag tag, uint64_t image_id) {
   admin::Change creation;
   admin::NewDisk& clone = *creation.mutable_create_disks()->add_disks();
   clone.set_name(disk.name());
@@ -151,7 +177,14 @@ Task<Status> ClusterTarget::publish_disk(std::string staging_name, format::Disk 
   clone.set_is_image(disk.is_image());
   clone.set_max_iops(disk.max_iops());
   clone.set_max_bytes_per_second(disk.max_bytes_per_second());
-  *clone.mutable_label_list() = make_labels(disk, tag);
+  if (has_version_4_) {
+    *clone.mutable_label_list() = make_labels(disk);
+    clone.mutable_restoration()->set_tag(format_tag(tag));
+    clone.mutable_restoration()->set_is_published(disk.is_published());
+    clone.mutable_restoration()->set_source_image_id(image_id);
+    co_return co_await apply_change(std::move(creation));
+  }
+  *clone.mutable_label_list() = make_labels(disk, format_tag(tag));
   VARVE_CO_RETURN_IF_ERROR(co_await apply_change(std::move(creation)));
   if (!disk.is_published()) co_return Status();
   admin::Change publication;
@@ -175,16 +208,21 @@ Task<Status> ClusterTarget::create_group(std::string name, std::vector<std::stri
   group.set_action(admin::ChangeGroup::CREATE);
   group.set_name(name);
   group.mutable_disk_names()->Add(disk_names.begin(), disk_names.end());
-  const Status status = co_await apply_change(std::move(change));
+  const Status status = co_await apply_change(change);
   if (!absl::IsAlreadyExists(status)) co_return status;
   admin::Query query;
   query.set_list_groups(std::move(name));
   VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await cluster_.admin.run_query(query));
-  std::vector<std::string> member_names;
+  if (response.groups().empty()) co_return status;
+  size_t live_member_count = 0;
   for (const admin::GroupMember& member : response.groups(0).members()) {
-    if (member.state() == admin::GroupMember::LIVE) member_names.push_back(member.name());
+    if (member.state() != admin::GroupMember::LIVE) continue;
+    if (std::ranges::count(disk_names, member.name()) == 0) co_return status;
+    ++live_member_count;
   }
-  co_return std::ranges::is_permutation(member_names, disk_names) ? Status() : status;
+  if (live_member_count == disk_names.size()) co_return Status();
+  group.set_action(admin::ChangeGroup::SET);
+  co_return co_await apply_change(std::move(change));
 }
 
 Task<Status> ClusterTarget::set_quota(format::Project project) {
@@ -194,6 +232,8 @@ Task<Status> ClusterTarget::set_quota(format::Project project) {
   admin::Query query;
   query.set_describe_project(project.name());
   VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await cluster_.admin.run_query(query));
+  if (response.projects().empty())
+    co_return make_error(StatusCode::kInternal, "the response lacks project '{}'", project.name());
   if (response.projects(0).record().quota().ByteSizeLong() != 0) co_return Status();
   admin::Change change;
   admin::ChangeProject& quota = *change.mutable_change_project();
@@ -203,6 +243,7 @@ Task<Status> ClusterTarget::set_quota(format::Project project) {
   quota.set_max_retention_ns(project.max_retention_ns());
   quota.set_max_iops(project.max_iops());
   quota.set_max_bytes_per_second(project.max_bytes_per_second());
+  quota.set_max_history_bytes(project.max_history_bytes());
   co_return co_await apply_change(std::move(change));
 }
 

@@ -3,6 +3,7 @@
 #include <absl/time/time.h>
 
 #include <boost/property_tree/xml_parser.hpp>
+#include <set>
 #include <sstream>
 
 #include "base/metrics.h"
@@ -15,6 +16,8 @@ using XmlTree = boost::property_tree::ptree;
 
 constexpr int max_attempt_count = 6;
 constexpr Duration first_retry_delay = 100ms;
+constexpr std::chrono::seconds max_server_time = std::chrono::years(200);  // From the Unix epoch.
+constexpr long partial_content_status_code = 206;
 
 // Returns nothing unless body is a document with that root.
 std::optional<XmlTree> parse_xml(const Buffer& body, const char* root_name) {
@@ -38,7 +41,11 @@ std::string format_lock_time(WallTime time) {
 
 Result<WallTime> parse_server_time(const char* format, const std::string& text) {
   absl::Time time;
-  if (absl::ParseTime(format, text, &time, nullptr)) return absl::ToChronoTime(time);
+  // A client can select a version's times, and sums of them must not overflow WallTime.
+  if (absl::ParseTime(format, text, &time, nullptr)) {
+    return absl::ToChronoTime(
+        std::clamp(time, absl::UnixEpoch(), absl::UnixEpoch() + absl::FromChrono(max_server_time)));
+  }
   return make_error(StatusCode::kUnknown, "the S3 server sent the invalid time '{}'", text);
 }
 
@@ -118,7 +125,7 @@ Task<Result<std::string>> S3Bucket::put_object(std::string key, Buffer contents,
   }
   VARVE_CO_ASSIGN_OR_RETURN(S3Response response, co_await send_request(std::move(request)));
   // Without versioning there is no such header, and listings have this id.
-  co_return response.headers.try_emplace("x-amz-version-id", "null").first->second;
+  co_return response.headers.try_emplace("x-amz-version-id", unversioned_id).first->second;
 }
 
 Task<Result<Buffer>> S3Bucket::get_object(ObjectId id, std::optional<ByteRange> range) {
@@ -128,7 +135,11 @@ Task<Result<Buffer>> S3Bucket::get_object(ObjectId id, std::optional<ByteRange> 
         fmt::format("Range: bytes={}-{}", range->offset, range->offset + range->length - 1));
   }
   VARVE_CO_ASSIGN_OR_RETURN(const S3Response response, co_await send_request(std::move(request)));
-  co_return response.body;
+  if (!range || response.status_code == partial_content_status_code) co_return response.body;
+  // A server may ignore Range: see RFC 9110, 14.2.
+  const size_t offset = std::min<size_t>(range->offset, response.body.size());
+  co_return Buffer::copy_from(
+      response.body.slice(offset, std::min<size_t>(range->length, response.body.size() - offset)));
 }
 
 Task<Result<VersionListing>> S3Bucket::list_versions(std::string prefix, std::string after_key) {
@@ -136,6 +147,7 @@ Task<Result<VersionListing>> S3Bucket::list_versions(std::string prefix, std::st
   S3Request request{.method = "GET", .query = {{"prefix", root + prefix}, {"versions", ""}}};
   if (!after_key.empty()) request.query["key-marker"] = root + after_key;
   VersionListing listing;
+  std::set<std::pair<std::string, std::string>> markers;
   while (true) {
     VARVE_CO_ASSIGN_OR_RETURN(S3Response response, co_await send_request(request));
     const std::optional<XmlTree> page = parse_xml(response.body, "ListVersionsResult");
@@ -148,9 +160,17 @@ Task<Result<VersionListing>> S3Bucket::list_versions(std::string prefix, std::st
                                                                      response.headers["date"]));
     VARVE_CO_RETURN_IF_ERROR(append_versions(*page, root.size(), listing));
     if (get_text(*page, "IsTruncated") != "true") break;
-    request.query["key-marker"] = get_text(*page, "NextKeyMarker");
-    request.query["version-id-marker"] = get_text(*page, "NextVersionIdMarker");
-    if (request.query["version-id-marker"].empty()) request.query.erase("version-id-marker");
+    const std::string key_marker = get_text(*page, "NextKeyMarker");
+    const std::string version_marker = get_text(*page, "NextVersionIdMarker");
+    if (key_marker.empty() || !markers.emplace(key_marker, version_marker).second) {
+      co_return make_error(StatusCode::kFailedPrecondition,
+                           "{} truncated a listing of versions, and its NextKeyMarker='{}' does "
+                           "not advance",
+                           client_.get_options().endpoint, key_marker);
+    }
+    request.query["key-marker"] = key_marker;
+    request.query["version-id-marker"] = version_marker;
+    if (version_marker.empty()) request.query.erase("version-id-marker");
   }
   // Some servers include the versions of the marker itself.
   std::erase_if(listing.versions,

@@ -10,6 +10,9 @@ class S3Bucket : public Bucket {
  public:
   S3Bucket(Runtime& runtime, S3Options options) : client_(runtime, std::move(options)) {}
 
+  std::string get_location() const override {
+    return client_.get_options().bucket + "/" + client_.get_options().prefix;
+  }
   Task<Result<std::string>> put_object(std::string key, Buffer contents,
                                        PutOptions options) override;
   Task<Result<Buffer>> get_object(ObjectId id, std::optional<ByteRange> range) override;

@@ -12,32 +12,33 @@ namespace {
 
 constexpr size_t max_concurrent_shard_count = 4;
 
-Task<Result<backup::BackupState>> read_state(backup::Repository& repository, admin::Point time) {
-  if (time.has_time_ns())
-    co_return co_await repository.read_state_at(backup::make_time(time.time_ns()));
+// The shards begin one after another, so a time can precede only some. Those were empty then.
+Task<Result<backup::BackupState>> read_initial_state(backup::Repository& repository,
+                                                     WallTime time) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto manifest, co_await repository.read_manifest(1));
+  if (backup::make_time(manifest.message.header().time_ns()) < time)
+    co_return absl::OutOfRangeError("the state has expired");
   backup::BackupState state;
-  const Status status = co_await repository.update_state(state);
-  // Its error names the newest state that can be restored.
-  if (absl::IsDataLoss(status)) co_return co_await repository.read_state_at(WallTime::max());
-  VARVE_CO_RETURN_IF_ERROR(status);
+  VARVE_CO_RETURN_IF_ERROR(state.apply_manifest(manifest));
   co_return state;
 }
 
 }  // namespace
+
+Status ShardStates::get_first_damage() const {
+  Status status;
+  for (const Status& damage : damages) status.Update(damage);
+  return status;
+}
 
 Task<Result<std::unique_ptr<OpenBackup>>> OpenBackup::open(BackupArguments arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(const BackupConfig config,
                             load_backup_config(arguments.config_path, arguments.key_path));
   VARVE_CO_ASSIGN_OR_RETURN(const backup::Key key, load_backup_key(config.key_path));
   auto opened = std::make_unique<OpenBackup>(config, key);
-  VARVE_CO_ASSIGN_OR_RETURN(const backup::format::Settings settings,
-                            co_await opened->get_shards().front()->read_settings());
-  if (settings.shard_index() != 0) {
-    co_return make_error(StatusCode::kInvalidArgument,
-                         "'prefix' denotes shard {} of a backup; remove '{}' from it",
-                         settings.shard_index(), backup::get_shard_prefix(settings.shard_index()));
-  }
-  opened->add_shards(backup::get_shard_count(settings));
+  VARVE_CO_ASSIGN_OR_RETURN(const backup::format::Header header,
+                            co_await opened->get_shards().front()->read_last_header());
+  opened->add_shards(backup::get_shard_count(header.settings()));
   co_return opened;
 }
 
@@ -50,7 +51,8 @@ void OpenBackup::add_shards(uint32_t shard_count) {
   while (shards_.size() < shard_count) {
     backup::S3Options options = config_.s3;
     options.prefix += backup::get_shard_prefix(shards_.size());
-    repositories_.push_back(&shards_.emplace_back(std::move(options), key_).repository);
+    repositories_.push_back(
+        &shards_.emplace_back(std::move(options), key_, shards_.size()).repository);
   }
 }
 
@@ -69,17 +71,32 @@ Status OpenBackup::name_shard(uint32_t shard_index, Status status) const {
   return make_error(status.code(), "shard {}: {}", shard_index, status);
 }
 
-Task<Result<std::vector<backup::BackupState>>> OpenBackup::read_states(admin::Point time) {
-  std::vector<backup::BackupState> states(shards_.size());
+Task<Result<ShardStates>> OpenBackup::read_states(admin::Point point) {
+  const WallTime time = point.has_time_ns() ? backup::make_time(point.time_ns()) : WallTime::max();
+  ShardStates result;
+  result.states.resize(shards_.size());
+  result.damages.resize(shards_.size());
+  std::vector<Status> range_errors;
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       shards_.size(), max_concurrent_shard_count, [&](size_t index) -> Task<Status> {
-        Result<backup::BackupState> state = co_await read_state(*repositories_[index], time);
-        if (!state.ok()) co_return name_shard(index, state.status());
-        states[index] = *std::move(state);
+        backup::Repository& repository = *repositories_[index];
+        Result<backup::ValidState> valid = co_await repository.read_valid_state_at(time);
+        const Status status = name_shard(index, valid.ok() ? valid->damage : valid.status());
+        if (valid.ok()) result.states[index] = std::move(valid->state);
+        if (backup::is_invalid_object_error(status)) {
+          result.damages[index] = status;
+          co_return Status();
+        }
+        if (!absl::IsOutOfRange(status)) co_return status;
+        range_errors.push_back(status);
+        Result<backup::BackupState> state = co_await read_initial_state(repository, time);
+        if (!state.ok()) co_return is_transient_error(state.status()) ? state.status() : status;
+        result.states[index] = *std::move(state);
         co_return Status();
       }));
-  backup::remove_superseded_points(states);
-  co_return states;
+  if (range_errors.size() == shards_.size()) co_return range_errors.front();
+  backup::remove_superseded_points(result.states);
+  co_return result;
 }
 
 prometheus::Gauge& get_saved_time_gauge(uint32_t shard_index) {
@@ -127,9 +144,9 @@ const backup::BackupState& get_newest_state(const std::vector<backup::BackupStat
       states, {}, [](const backup::BackupState& state) { return state.header.time_ns(); });
 }
 
-void print_backup_state(bool is_json, const std::vector<backup::BackupState>& states,
-                        std::string_view verb, size_t disk_count) {
-  const std::string time = format_time_ns(get_newest_state(states).header.time_ns());
+void print_backup_state(bool is_json, const backup::BackupState& state, std::string_view verb,
+                        size_t disk_count) {
+  const std::string time = format_time_ns(state.header.time_ns());
   print_result(is_json, {{"time", time}, {"disk_count", disk_count}},
                fmt::format("{} {} disks and images as of {}", verb, disk_count, time));
 }

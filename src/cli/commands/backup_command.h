@@ -17,6 +17,14 @@ struct BackupArguments {
   std::string key_path;  // If not empty, it overrides the configuration's.
 };
 
+// The newest valid states of all shards at one time. No two have a point of one disk.
+struct ShardStates {
+  Status get_first_damage() const;
+
+  std::vector<backup::BackupState> states;
+  std::vector<Status> damages;  // By shard index: see backup::ValidState.
+};
+
 // The repositories of all shards of a backup.
 class OpenBackup {
  public:
@@ -31,13 +39,14 @@ class OpenBackup {
   // Adds the shard to the message of an error, if there are several.
   Status name_shard(uint32_t shard_index, Status status) const;
 
-  // Returns the state of each shard at time, or its newest one. No two have a point of one disk.
-  Task<Result<std::vector<backup::BackupState>>> read_states(admin::Point time = {});
+  // Returns the state of each shard at time, or its newest one.
+  Task<Result<ShardStates>> read_states(admin::Point time = {});
 
  private:
   struct Shard {
-    Shard(backup::S3Options options, const backup::Key& key)
-        : bucket(Runtime::get_current(), std::move(options)), repository(bucket, key) {}
+    Shard(backup::S3Options options, const backup::Key& key, uint32_t shard_index)
+        : bucket(Runtime::get_current(), std::move(options)),
+          repository(bucket, key, shard_index) {}
 
     backup::S3Bucket bucket;
     backup::Repository repository;
@@ -71,8 +80,8 @@ Result<std::unique_ptr<node::MetricsServer>> start_monitoring(const std::string&
 backup::ClusterAccess get_cluster_access(const Session& session);
 // Returns the state whose manifest is the newest.
 const backup::BackupState& get_newest_state(const std::vector<backup::BackupState>& states);
-void print_backup_state(bool is_json, const std::vector<backup::BackupState>& states,
-                        std::string_view verb, size_t disk_count);
+void print_backup_state(bool is_json, const backup::BackupState& state, std::string_view verb,
+                        size_t disk_count);
 
 void add_config_options(CLI::App& app, BackupArguments& arguments);
 CLI::Option* add_metrics_option(CLI::App& app, std::string& address);

@@ -133,7 +133,7 @@ Task<Status> run_backup(Session& session, const RunArguments& arguments) {
     states.push_back({.header = writer.get_state().header});
     for (const auto& [disk_id, point] : writer.get_state().points) disk_ids.insert(disk_id);
   }
-  print_backup_state(session.is_json, states,
+  print_backup_state(session.is_json, get_newest_state(states),
                      arguments.shard_index ? "The shard has" : "The backup has", disk_ids.size());
   co_return Status();
 }

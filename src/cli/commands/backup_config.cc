@@ -92,8 +92,13 @@ Status record_key_path(const node::Path& path, const node::Path& key_path) {
     return make_error(StatusCode::kInvalidArgument, "{} has key_file '{}', but --key-file is '{}'",
                       path.string(), config.key_path.string(), absolute_path.string());
   }
+  // A key within the file's directory then moves with it, as to another site.
+  const node::Path relative_path = absolute_path.lexically_relative(
+      std::filesystem::absolute(path).lexically_normal().parent_path());
+  const bool is_within_directory = !relative_path.empty() && *relative_path.begin() != "..";
   std::ostringstream line;
-  line << (text.ends_with('\n') ? "" : "\n") << toml::table{{"key_file", absolute_path.string()}}
+  line << (text.ends_with('\n') ? "" : "\n")
+       << toml::table{{"key_file", (is_within_directory ? relative_path : absolute_path).string()}}
        << '\n';
   // Appending keeps the file's owner and mode.
   VARVE_ASSIGN_OR_RETURN(const node::HostFile file, node::HostFile::open(path, O_WRONLY));

@@ -70,7 +70,9 @@ Task<Status> print_points(bool is_json, OpenBackup& opened,
 
 Task<Status> list_backup(bool is_json, const ListArguments& arguments) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto opened, co_await OpenBackup::open(arguments));
-  VARVE_CO_ASSIGN_OR_RETURN(const auto states, co_await opened->read_states(arguments.time));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto shards, co_await opened->read_states(arguments.time));
+  VARVE_CO_RETURN_IF_ERROR(shards.get_first_damage());
+  const std::vector<backup::BackupState>& states = shards.states;
   if (!arguments.disk_name.empty())
     co_return co_await print_points(is_json, *opened, states, arguments.disk_name);
   std::map<std::string, const backup::format::Point*> points;
@@ -119,10 +121,10 @@ Task<Status> verify_shard(OpenBackup& opened, uint32_t index, bool is_full, back
   totals.objects.decrypted_pack_count += objects.decrypted_pack_count;
   add_problems(objects.problems);
   if (source == nullptr) co_return Status();
-  backup::BackupState state;
-  VARVE_CO_RETURN_IF_ERROR(co_await repository.update_state(state));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto valid,
+                            co_await repository.read_valid_state_at(WallTime::max()));
   VARVE_CO_ASSIGN_OR_RETURN(const auto points,
-                            co_await backup::compare_points(repository, *source, state));
+                            co_await backup::compare_points(repository, *source, valid.state));
   totals.points.compared_point_count += points.compared_point_count;
   totals.points.skipped_point_count += points.skipped_point_count;
   add_problems(points.problems);
@@ -134,9 +136,12 @@ Task<Status> verify_bucket(bool is_json, const VerifyArguments& arguments, backu
   VARVE_CO_ASSIGN_OR_RETURN(const auto indexes, opened->select_shards(arguments.shard_index));
   VerificationTotals totals;
   for (const uint32_t index : indexes) {
-    VARVE_CO_RETURN_IF_ERROR(opened->name_shard(
+    const Status status = opened->name_shard(
         index, co_await run_with_progress(
-                   "Verifying", verify_shard(*opened, index, arguments.is_full, source, totals))));
+                   "Verifying", verify_shard(*opened, index, arguments.is_full, source, totals)));
+    if (!backup::is_invalid_object_error(status)) VARVE_CO_RETURN_IF_ERROR(status);
+    if (!status.ok() && std::ranges::count(totals.problems, status.message()) == 0)
+      totals.problems.emplace_back(status.message());
   }
   const auto& [objects, points, problems] = totals;
   Json result{{"manifest_count", objects.manifest_count},

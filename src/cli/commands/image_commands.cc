@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 
 #include "cli/command.h"
+#include "cli/interruption.h"
 #include "cli/report/disk_output.h"
 #include "cli/transfer/disk_transfer.h"
 
@@ -23,7 +24,9 @@ Result<Hash> parse_sha256(const std::string& text) {
 
 Task<Status> fill_and_publish_image(Session& session, ImageSource& source, std::string staging_name,
                                     std::string image_name) {
-  VARVE_CO_RETURN_IF_ERROR(co_await upload_image(session, source, staging_name));
+  const std::optional<Status> status =
+      co_await run_until_interrupted(upload_image(session, source, staging_name));
+  VARVE_CO_RETURN_IF_ERROR(status.value_or(absl::CancelledError("the import was interrupted")));
   admin::NewDisk image;
   image.set_name(std::move(image_name));
   image.set_is_image(true);
@@ -31,7 +34,7 @@ Task<Status> fill_and_publish_image(Session& session, ImageSource& source, std::
   co_return co_await create_and_print_disk(session, std::move(image));
 }
 
-// The image appears atomically, as a snapshot of a hidden staging disk. If this process terminates,
+// The image appears atomically, as a snapshot of a hidden staging disk. If this process is killed,
 // the cluster purges the abandoned staging disk.
 Task<Status> run_import(Session& session, const ImportArguments& arguments) {
   VARVE_CO_RETURN_IF_ERROR(co_await session.admin.check_name_is_free(arguments.name));
@@ -47,6 +50,7 @@ Task<Status> run_import(Session& session, const ImportArguments& arguments) {
                        fmt::format("import-{:016x}", session.runtime.get_random())));
   staging_disk.set_is_temporary(true);
   staging_disk.set_size_bytes(source->get_size());
+  install_interruption_handlers();
   VARVE_CO_RETURN_IF_ERROR(co_await create_disk(session, staging_disk));
   const Status status =
       co_await fill_and_publish_image(session, *source, staging_disk.name(), arguments.name);

@@ -2,33 +2,13 @@
 
 #include <fmt/ranges.h>
 
-#include <atomic>
-#include <csignal>
-
 #include "api/json_codec.h"
 #include "api/service/presentation.h"
+#include "cli/interruption.h"
 #include "control/operation_submitter.h"
-#include "runtime/combinators.h"
 
 namespace varve::cli {
 namespace {
-
-constexpr Duration signal_poll_interval = 20ms;
-
-// A signal handler takes no context.
-std::atomic<bool> is_interrupted = false;
-
-// A second SIGINT ends the process. The other signals are often sent twice, as by timeout(1).
-void install_interruption_handlers() {
-  for (const int signal_number : {SIGHUP, SIGINT, SIGTERM}) {
-    struct sigaction action{};
-    ::sigaction(signal_number, nullptr, &action);
-    if (action.sa_handler == SIG_IGN) continue;  // By the parent, such as nohup.
-    action.sa_handler = [](int) { is_interrupted = true; };
-    action.sa_flags = static_cast<int>(SA_RESTART | (signal_number == SIGINT ? SA_RESETHAND : 0));
-    ::sigaction(signal_number, &action, nullptr);
-  }
-}
 
 std::string format_undo_line(const disk::MemberResult& member) {
   return fmt::format("{}@{}", member.name(), member.last_sequence() - 1);
@@ -46,13 +26,9 @@ Task<Result<disk::OperationReport>> wait_for_operation(Session& session, std::st
   control::OperationSubmitter submitter(session.admin, std::move(id), time_ns);
   install_interruption_handlers();
   const ProgressLine progress("Restoring");
-  std::optional<Result<disk::OperationReport>> report;
-  Condition is_done;
-  TaskGroup submission;
-  submission.spawn(store_result(submitter.run_operation(std::move(request)), report, is_done));
-  while (!report && !is_interrupted) co_await is_done.wait_for(signal_poll_interval);
+  std::optional<Result<disk::OperationReport>> report =
+      co_await run_until_interrupted(submitter.run_operation(std::move(request)));
   if (report) co_return *std::move(report);
-  submission.cancel_all();
   co_return co_await submitter.cancel_operation();
 }
 

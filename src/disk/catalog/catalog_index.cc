@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/staging_name.h"
 #include "disk/catalog/intents.h"
 #include "log/stream_recovery.h"
 #include "meta/transaction_runner.h"
@@ -134,7 +135,9 @@ Task<Result<DiskPage>> list_disk_page(meta::MetaStore& meta, DiskFilter filter,
         auto step_records,
         co_await read_indexed_records(meta, std::move(index.entries), kind, intents));
     for (DiskRecord& record : step_records) {
-      if (has_kind(record, kind)) records.push_back(std::move(record));
+      if (has_kind(record, kind) &&
+          (filter.includes_staging_disks || !is_staging_name(record.name())))
+        records.push_back(std::move(record));
     }
   }
   co_return make_page(std::move(records), filter.max_count);

@@ -25,6 +25,7 @@ struct DiskFilter {
   std::string after_name = {};
   uint64_t after_id = 0;
   size_t max_count = SIZE_MAX;
+  bool includes_staging_disks = false;  // See base/staging_name.h.
 };
 
 struct DiskPage {

@@ -4,6 +4,7 @@
 
 #include "base/project_name.h"
 #include "base/safety_rule.h"
+#include "base/staging_name.h"
 #include "history/history_index.h"
 
 namespace varve::disk {
@@ -178,6 +179,7 @@ std::optional<HistoryVerdict> compute_history_verdict(const Quota& quota,
 
 bool is_restricted_by(const HistoryVerdict& verdict, const DiskRecord& disk,
                       const history::DiskHead& head, WallTime now) {
+  if (is_staging_name(disk.name())) return false;
   const HistoryAllowance& allowance = disk.history_allowance();
   if (head.totals.stored_block_count < allowance.end_block_count() &&
       now < WallTime(Duration(allowance.end_time_ns()))) {

@@ -2,6 +2,7 @@
 
 #include "base/parse.h"
 #include "base/safety_rule.h"
+#include "base/staging_name.h"
 #include "disk/catalog/catalog_index.h"
 #include "disk/catalog/intents.h"
 #include "meta/transaction_runner.h"
@@ -234,7 +235,7 @@ Task<Result<ProjectRecord>> require_project(meta::MetaStore& meta, std::string s
 }
 
 void fit_rate_limits(DiskRecord& disk, const Quota& quota) {
-  if (disk.is_image()) return;
+  if (disk.is_image() || is_staging_name(disk.name())) return;
   DiskSettings& settings = *disk.mutable_settings();
   settings.set_max_iops(fit_rate(settings.max_iops(), quota.max_iops()));
   settings.set_max_bytes_per_second(
@@ -263,13 +264,15 @@ Task<Result<meta::KeyValue>> reserve_disk(meta::MetaStore& meta, std::string sco
                                           uint64_t size_bytes, Growth growth,
                                           meta::OperationGuard guard,
                                           VersionedProject project_hint) {
+  if (is_staging_name(scoped_name)) co_return meta::KeyValue();
   QuotaReservation reservation;
   reservation.set_disk_name(scoped_name);
   reservation.set_size_bytes(size_bytes);
   reservation.set_guard_key(guard.key);
   reservation.set_guard_revision(get_value(guard.revision));
-  return add_reservation(meta, std::string(get_project_name(scoped_name)), std::move(reservation),
-                         growth, std::move(guard), std::move(project_hint));
+  co_return co_await add_reservation(meta, std::string(get_project_name(scoped_name)),
+                                     std::move(reservation), growth, std::move(guard),
+                                     std::move(project_hint));
 }
 
 Task<Status> reserve_intents(meta::MetaStore& meta, std::string project_name,

@@ -24,15 +24,19 @@ std::shared_ptr<SnapshotRateLimiter> get_rate_limiter(OwnedStream& holder, DiskI
 class SnapshotAttachment : public ReadingAttachment {
  public:
   SnapshotAttachment(exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
-                     std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder)
+                     std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder,
+                     bool is_unlimited = false)
       : ReadingAttachment(holder->get_state().context, std::move(info)),
         block_map_(std::move(block_map)),
         pin_(std::move(pin)),
-        holder_(std::move(holder)) {}
+        holder_(std::move(holder)),
+        rate_limiter_(is_unlimited ? nullptr : get_rate_limiter(*holder_, get_info().disk_id)) {}
 
-  bool has_rate_limit() const override { return rate_limiter_->has_limits(); }
+  bool has_rate_limit() const override {
+    return rate_limiter_ != nullptr && rate_limiter_->has_limits();
+  }
   Task<Status> wait_for_rate_limit(uint64_t payload_size) override {
-    co_await rate_limiter_->wait_for_allowance(payload_size);
+    if (rate_limiter_ != nullptr) co_await rate_limiter_->wait_for_allowance(payload_size);
     co_return Status();
   }
 
@@ -81,8 +85,7 @@ class SnapshotAttachment : public ReadingAttachment {
   std::unique_ptr<history::BlockMap> block_map_;
   std::unique_ptr<HeadPins::Pin> pin_;
   std::shared_ptr<OwnedStream> holder_;
-  const std::shared_ptr<SnapshotRateLimiter> rate_limiter_ =
-      get_rate_limiter(*holder_, get_info().disk_id);
+  const std::shared_ptr<SnapshotRateLimiter> rate_limiter_;
 };
 
 class ComparisonAttachment final : public SnapshotAttachment {
@@ -152,9 +155,9 @@ class ComparisonAttachment final : public SnapshotAttachment {
 
 std::unique_ptr<exports::Attachment> open_snapshot_attachment(
     exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
-    std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder) {
+    std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder, bool is_unlimited) {
   return std::make_unique<SnapshotAttachment>(std::move(info), std::move(block_map), std::move(pin),
-                                              std::move(holder));
+                                              std::move(holder), is_unlimited);
 }
 
 std::unique_ptr<exports::Attachment> open_comparison_attachment(exports::ExportInfo info,

@@ -10,7 +10,8 @@ namespace varve::disk {
 // fenced. The attachment closes when it is.
 std::unique_ptr<exports::Attachment> open_snapshot_attachment(
     exports::ExportInfo info, std::unique_ptr<history::BlockMap> block_map,
-    std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder);
+    std::unique_ptr<HeadPins::Pin> pin, std::shared_ptr<OwnedStream> holder,
+    bool is_unlimited = false);
 
 // One side of a comparison. pin retains head as long as holder is not fenced.
 struct ComparedState {

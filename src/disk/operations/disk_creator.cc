@@ -3,6 +3,7 @@
 #include "base/parse.h"
 #include "base/project_name.h"
 #include "base/safety_rule.h"
+#include "base/staging_name.h"
 #include "disk/catalog/change_effect.pb.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/quota.h"
@@ -79,7 +80,7 @@ Task<Status> DiskCreator::apply_quota(Creation& creation, bool is_retry) {
   if (is_retry || !project.ok()) project = co_await read_project(context_.meta, project_name);
   VARVE_CO_ASSIGN_OR_RETURN(creation.project, std::move(project));
   if (limits_usage(creation.project.value.quota()) && !creation.reservation.exists() &&
-      !creation.disk.replaces_source) {
+      !creation.disk.replaces_source && !creation.disk.restoration) {
     VARVE_CO_ASSIGN_OR_RETURN(
         creation.reservation,
         co_await reserve_disk(context_.meta, record.name(), record.size_bytes(), Growth::new_disk,
@@ -146,7 +147,15 @@ Task<Status> DiskCreator::try_create_disk(Creation& creation, bool is_retry) {
   steps.push_back(write_head(creation, std::move(checkpoint), writer));
   for (const Status& status : co_await wait_for_all(std::move(steps)))
     VARVE_CO_RETURN_IF_ERROR(status);
-  fit_settings(record, creation.project.value.quota());
+  if (const std::optional<Restoration>& restoration = creation.disk.restoration) {
+    *record.mutable_settings() = creation.disk.settings;
+    record.set_restored_from(restoration->tag);
+    record.set_source_image_id(get_value(restoration->source_image_id));
+  } else if (is_staging_name(record.name())) {
+    *record.mutable_settings() = creation.disk.settings;
+  } else {
+    fit_settings(record, creation.project.value.quota());
+  }
 
   NameRecord name_record;
   name_record.set_disk_id(record.id());
@@ -155,6 +164,10 @@ Task<Status> DiskCreator::try_create_disk(Creation& creation, bool is_retry) {
   transaction.put(get_name_key(record.name()), meta::Revision{}, name_record.SerializeAsString());
   transaction.put(get_disk_key(DiskId{record.id()}), meta::Revision{}, record.SerializeAsString());
   if (record.is_image()) add_image_key(transaction, record);
+  if (record.settings().is_published()) {
+    transaction.mutations.push_back(
+        {get_published_image_key(record), get_disk_key(DiskId{record.id()})});
+  }
   if (is_rule_enforced("disk.create_precedes_removals"))
     transaction.require_revision(last_removal_key, creation.last_removal.revision);
   // The source may have stopped being a root, and a later cycle has not seen the new head.

@@ -6,6 +6,12 @@
 
 namespace varve::disk {
 
+// Of a disk that a backup's restore creates. It gets exactly its settings, and no quota refuses it.
+struct Restoration {
+  std::string tag;
+  DiskId source_image_id{};
+};
+
 struct NewDisk {
   std::string name;
   DiskSettings settings;
@@ -16,6 +22,7 @@ struct NewDisk {
   DiskId id{};                    // Zero selects a random one.
   bool replaces_source = false;   // Then it does not count against its project's quota once more.
   uint64_t clone_size_bytes = 0;  // Zero selects the size of the source.
+  std::optional<Restoration> restoration = {};
 };
 
 Status check_disk_size(uint64_t size_bytes);

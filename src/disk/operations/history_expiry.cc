@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/safety_rule.h"
+#include "base/staging_name.h"
 #include "disk/catalog/catalog.h"
 #include "disk/catalog/retention_holds.h"
 #include "disk/operations/disk_sealing.h"
@@ -26,7 +27,9 @@ namespace {
 constexpr size_t min_concurrent_stream_count = 32;
 constexpr size_t concurrent_stream_divisor = 8;
 constexpr size_t max_concurrent_disk_count = 16;
-constexpr Duration temporary_disk_lifetime = 1h;
+// From its last write. A restore's disk holds no quota, and takes long to fill again.
+constexpr Duration import_disk_lifetime = 1min;
+constexpr Duration restore_disk_lifetime = 1h;
 constexpr Duration scan_pause_per_disk = 5ms;
 // begin_pass fails during a suspension, and precedes every change.
 constexpr ExpiryState expiry_state = ExpiryState::active;
@@ -160,6 +163,19 @@ Task<Status> drop_owned_disk_if_expired(ServerContext& context, DiskRecord recor
   co_return co_await drop_disk(context, std::move(published.record));
 }
 
+// record is temporary and unowned. Its creator's connection would keep it owned, except for the
+// time that it takes to connect again, or to publish the disk after the last write.
+Task<bool> is_abandoned(ServerContext& context, const DiskRecord& record) {
+  if (record.is_deleted()) co_return true;
+  Duration lifetime = is_staging_name(record.name()) ? restore_disk_lifetime : import_disk_lifetime;
+  WallTime time{Duration(record.created_at_ns())};
+  const auto head =
+      co_await history::load_disk_head(context.history, parse_hash(record.head()).value_or(Hash()));
+  if (head.ok()) time = std::max(time, head->last_timestamp);
+  if (!head.ok()) lifetime = restore_disk_lifetime;
+  co_return context.get_cluster_time().wall_time - time > lifetime;
+}
+
 Task<Status> expire_disk(ServerContext& context, const VersionedDisk& disk,
                          const ExpiryPass& pass) {
   const DiskRecord& record = disk.value;
@@ -170,10 +186,7 @@ Task<Status> expire_disk(ServerContext& context, const VersionedDisk& disk,
       (record.is_image() && !record.is_deleted()))
     co_return Status();
   if (!record.is_temporary()) co_return co_await maintain_unowned_disk(context, disk, pass);
-  const Duration age =
-      context.get_cluster_time().wall_time - WallTime(Duration(record.created_at_ns()));
-  if (record.is_deleted() || age > temporary_disk_lifetime)
-    co_return co_await drop_disk(context, disk);
+  if (co_await is_abandoned(context, record)) co_return co_await drop_disk(context, disk);
   co_return Status();
 }
 
@@ -206,10 +219,8 @@ Task<Result<CatalogSnapshot>> begin_pass(ServerContext& context, ExpiryPass& pas
 
 // A head that cannot be read is left to the collection cycle, which reports it.
 Task<bool> has_expired_unowned_history(ServerContext& context, const DiskRecord& record) {
-  if (record.owner_stream_id() != 0 || record.is_temporary() ||
-      (record.is_image() && !record.is_deleted())) {
-    co_return false;
-  }
+  if (record.owner_stream_id() != 0 || (record.is_image() && !record.is_deleted())) co_return false;
+  if (record.is_temporary()) co_return co_await is_abandoned(context, record);
   const Result<Hash> head_hash = parse_hash(record.head());
   if (!head_hash.ok()) co_return false;
   const auto head = co_await history::load_disk_head(context.history, *head_hash);

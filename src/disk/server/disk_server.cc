@@ -16,6 +16,7 @@
 #include "exports/attachment_name.h"
 #include "exports/comparison_name.h"
 #include "exports/snapshot_session_id.h"
+#include "exports/unlimited_name.h"
 #include "history/history_queries.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
@@ -132,6 +133,10 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   }
   if (request.resumed_disk_id == DiskId{} && exports::ComparisonName::parse(request.export_name))
     co_return co_await attach_comparison(std::move(request));
+  // For any other client, the prefix makes the name invalid.
+  const bool is_unlimited = request.export_name.starts_with(exports::unlimited_name_prefix) &&
+                            !request.is_client_restricted && request.gateway_id == 0;
+  if (is_unlimited) request.export_name.erase(0, exports::unlimited_name_prefix.size());
   LocateRequest locate_request{request.resumed_disk_id, request.owner_unresponsive_duration};
   locate_request.is_resumption = request.resumed_disk_id != DiskId{};
   locate_request.is_resumable = request.is_resumable;
@@ -146,6 +151,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
     VARVE_CO_ASSIGN_OR_RETURN(NamedVersion version, co_await find_export(request.export_name));
     VARVE_CO_RETURN_IF_ERROR(
         exports::check_authorized_disk(request.authorized_disk_id, DiskId{version.record.id()}));
+    version.is_unlimited = is_unlimited;
     if (!version.is_live_disk())
       co_return co_await open_snapshot_session(std::move(version), std::move(request));
     locate_request.disk_id = DiskId{version.record.id()};
@@ -194,7 +200,7 @@ Task<Result<exports::AttachResult>> DiskServer::attach_snapshot(NamedVersion ver
   info.attachment_id = AttachmentId{get_value(session_id)};
   info.session_id = session_id;
   co_return open_snapshot_attachment(std::move(info), std::move(block_map), std::move(pinned.pin),
-                                     std::move(pinned.holder));
+                                     std::move(pinned.holder), version.is_unlimited);
 }
 
 Task<Result<DiskServer::NamedVersion>> DiskServer::find_compared_version(std::string export_name) {

@@ -72,7 +72,8 @@ class DiskServer final : public exports::ExportProvider {
   struct NamedVersion {
     DiskRecord record;
     DiskPoint point;
-    std::string name;  // As requested, which may be NAME:ID.
+    std::string name;           // As requested, which may be NAME:ID.
+    bool is_unlimited = false;  // See exports/unlimited_name.h.
 
     bool is_live_disk() const {
       return !record.is_image() && std::holds_alternative<LatestPoint>(point);
