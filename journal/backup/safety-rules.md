@@ -5,7 +5,7 @@ A row without a rule continues the one above it.
 | rule | guard | test, by directory in `tests/` | entry |
 |---|---|---|---|
 | A manifest is committed only after its packs are in the bucket. | `backup.packs_precede_manifest` | `backup`: `PacksPrecedeTheirManifest` | [bucket-format](decisions/bucket-format.md) |
-| A commit counts only if its version is the oldest of the last key. | `backup.commit_checks_listing` | `backup`: `ADeleteMarkerDoesNotForkTheChain` | [bucket-format](decisions/bucket-format.md) |
+| A commit counts only if it is the only authentic version of the last key. | `backup.commit_checks_listing` | `backup`: `ADeleteMarkerDoesNotForkTheChain` | [bucket-format](decisions/bucket-format.md) |
 | No manifest follows a promotion. | `backup.final_manifest_stops_writer` | `backup`: `APromotionDuringARoundStopsTheWriter` | [bucket-format](decisions/bucket-format.md) |
 | A point is a base only while its entry has the same timestamp. | `backup.base_has_same_timestamp` | `backup`: `AReusedSequenceIsNoBase` | [bucket-format](decisions/bucket-format.md) |
 | The members of a group are selected and committed together. | `backup.group_is_one_cut` | `backup`: `AGroupAdvancesOnlyAsAWhole` | [bucket-format](decisions/bucket-format.md) |
@@ -13,7 +13,7 @@ A row without a rule continues the one above it.
 | | `backup.index_clears_deduplication` | `backup`: `DeduplicatesAgainstNoExpiredPack` | [bucket-format](decisions/bucket-format.md) |
 | Expiry follows the server's clock. | `backup.expiry_uses_server_time` | `backup`: `AFastHostClockShortensNothing` | [bucket-format](decisions/bucket-format.md) |
 | The packs of the newest index stay locked. | `backup.index_renews_locks` | `backup`: `LocksProtectAnIdleDisk` | [bucket-format](decisions/bucket-format.md) |
-| Readers use the oldest version of each key. | `backup.reads_oldest_version` | `backup`: `IgnoresOverwritesAndDeleteMarkers` | [bucket-format](decisions/bucket-format.md) |
+| Readers try each version of a key. | `backup.tries_each_version` | `backup`: `IgnoresOverwritesAndDeleteMarkers` | [backdated-version](bugs/backdated-version.md) |
 | An object is authentic only under its own key name. | `backup.key_depends_on_object_name` | `backup`: `RefusesARenamedObject` | [bucket-format](decisions/bucket-format.md) |
 | A disk gets its name only once it is complete. | `backup.only_complete_disk_is_published` | `backup`: `ADamagedPackYieldsNoDisk` | [bucket-format](decisions/bucket-format.md) |
 | A standby records a point only after all of its writes. | `backup.tag_follows_complete_point` | `backup`: `RepeatsAnInterruptedUpdate` | [bucket-format](decisions/bucket-format.md) |
@@ -23,3 +23,10 @@ A row without a rule continues the one above it.
 | A round folds the acknowledged writes first, or fails. | `backup.point_has_acknowledged_writes` | `backup`: `ARoundSavesUnfoldedWrites` | [false-successes](bugs/false-successes.md) |
 | A repeated restore refuses a disk that has changed. | `backup.restore_refuses_changed_disk` | `backup`: `ARepeatedRestoreRefusesAChangedDiskAndFinishesTheOthers` | [false-successes](bugs/false-successes.md) |
 | A sealed disk keeps its point until its successor has one. | `backup.sealed_disk_keeps_its_point` | `backup`: `ASealedDiskKeepsItsPointUntilItsSuccessorHasOne` | [false-successes](bugs/false-successes.md) |
+| The manifests of another shard or backup are ignored. | `backup.ignores_foreign_manifests` | `backup`: `IgnoresTheManifestsOfAnotherShardOrBackup` | [copied-manifests](bugs/copied-manifests.md) |
+| Expiry also follows the authenticated times. | `backup.expiry_uses_authenticated_time` | `backup`: `AFastServerClockShortensNothing` | [wrong-server-time](bugs/wrong-server-time.md) |
+| A longer lock counts as renewed. | `backup.accepts_longer_lock` | `backup`: `ALongerLockCountsAsRenewed` | [longer-lock](bugs/longer-lock.md) |
+| A writer saves only the catalog that continues the saved one. | `backup.source_continues_saved_catalog` | `backup`: `RefusesAClusterThatIsDeployedAgain` | [redeployed-source](bugs/redeployed-source.md) |
+| A pack that is reported and damaged counts as lost. | `backup.reported_pack_is_saved_again` | `backup`: `SavesThePackAgainThatAVerificationHasFoundDamaged` | [damaged-frame](bugs/damaged-frame.md) |
+| An upload ends when another writer commits one of its disks. | `backup.lost_commit_discards_stale_uploads` | `backup`: `ALostCommitDiscardsAnUploadThatTheOtherWriterHasOvertaken` | [two-writers](bugs/two-writers.md) |
+| A standby's disk with an unexpected sequence is written again. | `backup.standby_rewrites_changed_disk` | `backup`: `RewritesADiskThatAnotherClientHasChanged` | [tokens-reach-standby](bugs/tokens-reach-standby.md) |
