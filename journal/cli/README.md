@@ -48,6 +48,7 @@ Generated by `scripts/index-journal`.
 | [The recovery page rewound a second disk too far](bugs/recovery-page-rewinds-data-disk-too-far.md) | 2027-01-10 | fixed |
 | [The recovery page chose the state before a harmless burst](bugs/recovery-page-takes-harmless-burst.md) | 2027-01-10 | fixed |
 | [`restore-many -` reopened standard input](bugs/restore-list-reopens-stdin.md) | 2027-01-10 | fixed |
+| [Without etcd, the status printed `0 B in 0 disks`](bugs/status-prints-zeros-without-etcd.md) | 2027-01-10 | fixed |
 | [`disk timeline` failed for an ambiguous time that nobody had given](bugs/timeline-fails-near-ambiguous-time.md) | 2027-01-09 | fixed |
 | [The timeline listed sectors of prose as a burst](bugs/timeline-lists-text-sectors.md) | 2027-01-09 | fixed |
 | [`disk timeline` missed a burst beside compressible writes](bugs/timeline-misses-mixed-burst.md) | 2027-01-09 | fixed |

@@ -35,12 +35,23 @@ void ClusterMetrics::export_status(const admin::ClusterStatus& status) {
   }
   set_gauge("etcd_members_down", "etcd members that do not respond",
             std::ranges::count(status.etcd_members(), false, &admin::EtcdMemberStatus::is_up));
-  set_gauge("disks", "Disks that are not deleted", status.disk_count());
-  set_gauge("logical_bytes", "The sizes of all disks and images", status.logical_bytes());
-  set_gauge("stored_bytes", "Bytes in the block store over all copies", status.stored_bytes());
-  set_gauge("unique_bytes", "One copy of the stored objects", status.unique_bytes());
-  set_gauge("capacity_bytes", "The capacity of the block store", status.capacity_bytes());
-  set_gauge("available_bytes", "Free space of the block store", status.available_bytes());
+  const auto get_disk_total = [&](double total) {
+    return status.lacks_disk_totals() ? NAN : total;
+  };
+  const auto get_store_total = [&](double total) {
+    return status.lacks_store_totals() ? NAN : total;
+  };
+  set_gauge("disks", "Disks that are not deleted", get_disk_total(status.disk_count()));
+  set_gauge("logical_bytes", "The sizes of all disks and images",
+            get_disk_total(status.logical_bytes()));
+  set_gauge("stored_bytes", "Bytes in the block store over all copies",
+            get_store_total(status.stored_bytes()));
+  set_gauge("unique_bytes", "One copy of the stored objects",
+            get_store_total(status.unique_bytes()));
+  set_gauge("capacity_bytes", "The capacity of the block store",
+            get_store_total(status.capacity_bytes()));
+  set_gauge("available_bytes", "Free space of the block store",
+            get_store_total(status.available_bytes()));
   set_gauge("unfolded_bytes", "Acknowledged bytes that are only in the log",
             status.unfolded_bytes());
   set_gauge("under_replicated_partitions", "Partitions with fewer than three live copies",

@@ -287,9 +287,12 @@ Task<Result<admin::QueryResponse>> HistoryReader::read_buckets(admin::HistoryCur
   for (const history::TimelineBucket& bucket : buckets) {
     append_bucket(bucket, response);
     if (bucket_duration > max_counted_bucket_duration) continue;
-    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t byte_count,
-                              co_await history::count_incompressible_bytes(history_, head, bucket));
-    response.mutable_buckets()->rbegin()->set_incompressible_bytes(byte_count);
+    VARVE_CO_ASSIGN_OR_RETURN(const auto writes,
+                              co_await history::sum_incompressible_writes(history_, head, bucket));
+    admin::TimelineBucket& message = *response.mutable_buckets()->rbegin();
+    message.set_incompressible_bytes(writes.byte_count);
+    message.set_first_incompressible_time_ns(get_time_ns(writes.first_time));
+    message.set_last_incompressible_time_ns(get_time_ns(writes.last_time));
   }
   co_return response;
 }

@@ -201,6 +201,7 @@ class StatusBuilder {
 
   void add_store() {
     if (!observation_.store.ok()) {
+      status_.set_lacks_store_totals(true);
       return add_reason(Health::unavailable, "cannot read the state of the store from etcd: {}",
                         observation_.store.status());
     }
@@ -301,6 +302,7 @@ class StatusBuilder {
 
   void add_catalog() {
     if (!observation_.catalog.ok()) {
+      status_.set_lacks_disk_totals(true);
       return status_.add_warnings(
           fmt::format("cannot count the disks in etcd: {}", observation_.catalog.status()));
     }

@@ -79,23 +79,25 @@ Task<Result<std::vector<TimelineBucket>>> read_timeline(HistoryContext& context,
   co_return buckets;
 }
 
-Task<Result<uint64_t>> count_incompressible_bytes(HistoryContext& context, DiskHead head,
-                                                  TimelineBucket bucket) {
+Task<Result<IncompressibleWrites>> sum_incompressible_writes(HistoryContext& context, DiskHead head,
+                                                             TimelineBucket bucket) {
   constexpr uint64_t max_entry_count = 4096;
-  uint64_t byte_count = 0;
+  IncompressibleWrites writes;
   for (SequenceNumber sequence = bucket.first_sequence; sequence <= bucket.last_sequence;) {
     const uint64_t entry_count = get_value(bucket.last_sequence) - get_value(sequence) + 1;
     VARVE_CO_ASSIGN_OR_RETURN(const std::vector<HistoryEntry> entries,
                               co_await read_history_entries(
                                   context, head, sequence, std::min(entry_count, max_entry_count)));
     for (const HistoryEntry& entry : entries) {
-      if (entry.compressed_percent > 100 * (1 - max_burst_compressibility))
-        byte_count += entry.length;
+      if (entry.compressed_percent <= 100 * (1 - max_burst_compressibility)) continue;
+      if (writes.byte_count == 0) writes.first_time = entry.timestamp;
+      writes.last_time = entry.timestamp;
+      writes.byte_count += entry.length;
     }
     sequence = get_next(sequence, entries.size());
     co_await yield_if_due(Priority::fold);
   }
-  co_return byte_count;
+  co_return writes;
 }
 
 Task<Result<DiskUsage>> measure_disk_usage(HistoryContext& context, DiskHead head) {

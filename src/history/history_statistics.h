@@ -31,10 +31,16 @@ Task<Result<std::vector<TimelineBucket>>> read_timeline(HistoryContext& context,
                                                         size_t bucket_count,
                                                         WallTime end_time = WallTime::max());
 
-// Returns the bytes of the incompressible writes in bucket. Unlike the totals, this shows them
-// beside compressible ones, but it reads every entry.
-Task<Result<uint64_t>> count_incompressible_bytes(HistoryContext& context, DiskHead head,
-                                                  TimelineBucket bucket);
+struct IncompressibleWrites {
+  uint64_t byte_count = 0;
+  WallTime first_time;
+  WallTime last_time;
+};
+
+// Sums the incompressible writes in bucket. Unlike the totals, this shows them beside compressible
+// ones, but it reads every entry.
+Task<Result<IncompressibleWrites>> sum_incompressible_writes(HistoryContext& context, DiskHead head,
+                                                             TimelineBucket bucket);
 
 // Before deduplication, compression and replication.
 struct DiskUsage {

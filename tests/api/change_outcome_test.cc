@@ -257,5 +257,15 @@ TEST(ChangeOutcomeTest, RestoreIsNotSubmittedAgainAfterItsRecordHasExpired) {
   EXPECT_EQ(cluster.read_text("acme/a", 3).value(), "new");
 }
 
+TEST(ClusterStatusTest, ReportsNoTotalsWithoutEtcd) {
+  ApiCluster cluster;
+  cluster.create_disk(acme, "a");
+  EXPECT_EQ(cluster.expect_success({"GET", "/v1/cluster"})["disk_count"], 1);
+  cluster.get_etcd().get_options().is_available = false;
+  EXPECT_THAT(cluster.call({"GET", "/v1/cluster"}), HasStatus(503));
+  const admin::ClusterStatus status = cluster.run(cluster.get_admin().get_status()).value();
+  EXPECT_TRUE(status.lacks_disk_totals() && status.lacks_store_totals());
+}
+
 }  // namespace
 }  // namespace varve::api

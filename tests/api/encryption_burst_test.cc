@@ -117,8 +117,11 @@ struct SparseHistory {
         bucket.set_written_bytes(bucket.written_bytes() + length);
         bucket.set_compressed_bytes(bucket.compressed_bytes() +
                                     length / (is_incompressible ? 1 : 8));
-        if (is_incompressible && bucket_ms <= 500)
-          bucket.set_incompressible_bytes(bucket.incompressible_bytes() + length);
+        if (!is_incompressible || bucket_ms > 500) continue;
+        if (bucket.incompressible_bytes() == 0)
+          bucket.set_first_incompressible_time_ns(entry->first * millisecond_ns);
+        bucket.set_last_incompressible_time_ns(entry->first * millisecond_ns);
+        bucket.set_incompressible_bytes(bucket.incompressible_bytes() + length);
       }
     }
     return timeline;
@@ -151,7 +154,7 @@ TEST(EncryptionBurstTest, FindsTheFirstWriteOfEveryBurstWhateverTheLengthOfTheHi
     int64_t time_ms = 1h / 1ms + 1 + draw_number(seed % 2 == 0 ? 70h / 1ms : 1min / 1ms);
     std::vector<int64_t> expected_times_ms;
     for (int burst_count = 0; burst_count < 12; ++burst_count) {
-      const int64_t start_ms = time_ms + 2000 + draw_number(40'000);
+      const int64_t start_ms = time_ms + 1001 + draw_number(draw_number(2) == 0 ? 500 : 40'000);
       const int64_t write_interval_ms = 1 + draw_number(16);
       const int64_t end_ms = start_ms + 16 * write_interval_ms;
       if (draw_number(2) == 0) {

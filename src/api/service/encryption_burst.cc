@@ -63,7 +63,10 @@ class BurstCollector {
   void collect_bucket(size_t window_index) {
     const admin::TimelineBucket& bucket = window_[window_index];
     if (get_incompressible_bytes(bucket) == 0) return;
-    if (candidates_.empty() || bucket.start_time_ns() - collected_time_ns_ > max_burst_gap_ns) {
+    // The times of the writes keep the gaps independent of the buckets' boundaries.
+    const int64_t first_time_ns =
+        std::max(bucket.start_time_ns(), bucket.first_incompressible_time_ns());
+    if (candidates_.empty() || first_time_ns - last_write_time_ns_ > max_burst_gap_ns) {
       // A node of cluster version 2 does not count the incompressible writes of a mixed bucket.
       const admin::TimelineBucket& first = window_[window_index - (window_index > 0 ? 1 : 0)];
       candidates_.push_back(
@@ -72,12 +75,16 @@ class BurstCollector {
     }
     Burst& burst = candidates_.back().burst;
     burst.end_time_ns = collected_time_ns_ = bucket.end_time_ns();
+    last_write_time_ns_ = bucket.last_incompressible_time_ns() != 0
+                              ? bucket.last_incompressible_time_ns()
+                              : bucket.end_time_ns();
     burst.incompressible_bytes += get_incompressible_bytes(bucket);
   }
 
   // The buckets that may have a write within scan_resolution_ns before one of the last bucket.
   std::deque<admin::TimelineBucket> window_;
-  int64_t collected_time_ns_ = 0;  // The end of the last candidate.
+  int64_t collected_time_ns_ = 0;   // The end of the last candidate.
+  int64_t last_write_time_ns_ = 0;  // Of that candidate.
   std::vector<BurstCandidate> candidates_;
 };
 

@@ -12,6 +12,8 @@ Task<Status> get_cluster(const Call& call, const v1::ClusterRequest& /*request*/
   query.mutable_get_status();
   VARVE_CO_ASSIGN_OR_RETURN(const auto result, co_await call.run_query(query));
   const admin::ClusterStatus& status = result.status();
+  if (status.lacks_disk_totals() || status.lacks_store_totals())
+    co_return absl::UnavailableError("cannot read the cluster's totals from etcd");
   response.set_id(call.backend.cluster_id);
   response.set_health(status.health());
   response.set_capacity_bytes(status.capacity_bytes());

@@ -113,9 +113,12 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStat
   };
   const Json repair_seconds =
       status.has_remaining_repair_seconds() ? Json(status.remaining_repair_seconds()) : Json();
+  const auto convert_total = [&](uint64_t total) {
+    return status.lacks_disk_totals() ? Json() : Json(total);
+  };
   return {{"health", status.health()},
           {"cluster_version", status.cluster_version()},
-          {"logical_bytes", status.logical_bytes()},
+          {"logical_bytes", convert_total(status.logical_bytes())},
           {"stored_bytes", status.stored_bytes()},
           {"unique_bytes", status.unique_bytes()},
           {"referenced_bytes",
@@ -128,8 +131,8 @@ Json convert_to_json(const node::ClusterConfig& config, const admin::ClusterStat
           {"pending_partitions", status.pending_partitions()},
           {"remaining_repair_bytes", status.remaining_repair_bytes()},
           {"remaining_repair_seconds", repair_seconds},
-          {"disks", status.disk_count()},
-          {"images", status.image_count()},
+          {"disks", convert_total(status.disk_count())},
+          {"images", convert_total(status.image_count())},
           {"wait_reasons", status.wait_reasons()},
           {"warnings", status.warnings()},
           {"nodes", convert_all(status.nodes())},
@@ -148,10 +151,15 @@ void print_summary(const admin::ClusterStatus& status) {
   const Json ratio = compute_dedup_ratio(status);
   std::vector<TableRow> rows{
       {"health", status.health()},
-      {"logical", fmt::format("{} in {} disks and {} images", format_size(status.logical_bytes()),
-                              status.disk_count(), status.image_count())},
-      {"stored", fmt::format("{} over all copies; {} available", format_size(status.stored_bytes()),
-                             format_size(status.available_bytes()))},
+      {"logical",
+       status.lacks_disk_totals()
+           ? "unknown"
+           : fmt::format("{} in {} disks and {} images", format_size(status.logical_bytes()),
+                         status.disk_count(), status.image_count())},
+      {"stored", status.lacks_store_totals() ? "unknown"
+                                             : fmt::format("{} over all copies; {} available",
+                                                           format_size(status.stored_bytes()),
+                                                           format_size(status.available_bytes()))},
       {"dedup ratio", ratio.is_null()
                           ? "-"
                           : fmt::format("{:.1f} ({} of data in {}, with compression)",
