@@ -43,6 +43,7 @@ enum class OpenMode { existing, create };
 struct SpaceUsage {
   uint64_t capacity_bytes = 0;
   uint64_t available_bytes = 0;
+  uint64_t file_system_id = 0;  // Equal for the paths of one file system. Zero if it is unknown.
 };
 
 // Creating, renaming and removing a file is durable only after sync_directory of its parent.

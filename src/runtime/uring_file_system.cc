@@ -319,7 +319,11 @@ Task<Result<SpaceUsage>> UringFileSystem::get_space_usage(std::string path) {
     std::error_code error;
     const std::filesystem::space_info space = std::filesystem::space(path, error);
     if (error) return make_file_error("statvfs", path, error.value());
-    return SpaceUsage{.capacity_bytes = space.capacity, .available_bytes = space.available};
+    struct stat attributes{};
+    if (::stat(path.c_str(), &attributes) != 0) return make_file_error("stat", path, errno);
+    return SpaceUsage{.capacity_bytes = space.capacity,
+                      .available_bytes = space.available,
+                      .file_system_id = attributes.st_dev};
   });
 }
 

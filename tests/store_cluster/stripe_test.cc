@@ -317,13 +317,19 @@ TEST(StripeTest, CompactionProceedsWhileTwoOfFiveNodesAreFull) {
   StoreCluster::Objects blocks = put_stripes(cluster, 1, 60);
   const Hash fragment_key = encode_fragment_key(cluster.get_locator(blocks[0]).fragment_id);
   const std::set full_ids{NodeId{2}, NodeId{3}};
-  // The reserve file shrinks with the capacity, and the second round takes that space too.
+  // The reserve file shrinks with the capacity and by a loan to compaction, and the second round
+  // takes that space too.
   for (int round = 0; round < 2; ++round) {
     for (const NodeId id : full_ids) {
       simulator::SimulatedDisk& disk = cluster.get_store_host(id).get_disk();
       disk.get_options().capacity_bytes = disk.get_used_bytes();
     }
     cluster.run_for(5s);
+    for (const NodeId id : full_ids) {
+      auto put = cluster.find_store(id)->put(cluster.create_objects(1000), ObjectClass::metadata,
+                                             {}, Priority::compaction);
+      cluster.run(cluster.get_store_node(id).call(std::move(put))).IgnoreError();
+    }
   }
   for (const NodeId id : cluster.get_store_ids()) {
     ASSERT_EQ(cluster.get_placement().is_node_full(id), full_ids.contains(id));

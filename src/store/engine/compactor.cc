@@ -80,7 +80,7 @@ Task<Result<CompactionResult>> Compactor::compact(CompactionGoal goal) {
   status.Update(ignore_full_device(co_await pack_list_.remove_dead_packs()));
   status.Update(ignore_full_device(co_await table_.save()));
   index_.resume_after_freeing_space();
-  space_.end_reserve_file_release();
+  space_.end_reserve_file_release(subtract_saturating(result.deleted_bytes, result.copied_bytes));
   status.Update(co_await space_.refresh());
   VARVE_CO_RETURN_IF_ERROR(status);
   co_return result;

@@ -29,8 +29,8 @@ double select_garbage_ratio(const LocalStoreOptions& options, const StoreUsage& 
 class Compactor {
  public:
   Compactor(const LocalStoreOptions& options, StoreFiles& files, PackTable& table,
-            PackList& pack_list, IndexWriter& index, PackReader& reader, PackWriter& writer,
-            SpaceManager& space, DeviceScheduler& device)
+            PackList& pack_list, HoleTokens& hole_tokens, IndexWriter& index, PackReader& reader,
+            PackWriter& writer, SpaceManager& space, DeviceScheduler& device)
       : options_(options),
         files_(files),
         table_(table),
@@ -39,7 +39,8 @@ class Compactor {
         reader_(reader),
         writer_(writer),
         space_(space),
-        device_(device) {}
+        device_(device),
+        puncher_(files, table, hole_tokens) {}
 
   Task<Result<CompactionResult>> compact(CompactionGoal goal);
   uint64_t get_reclaimed_bytes() const { return reclaimed_bytes_; }
@@ -71,7 +72,7 @@ class Compactor {
   PackWriter& writer_;
   SpaceManager& space_;
   DeviceScheduler& device_;
-  HolePuncher puncher_{files_, table_};
+  HolePuncher puncher_;
   uint64_t initial_live_bytes_ = 0;  // Of the running compaction.
   uint64_t reclaimed_bytes_ = 0;
   prometheus::Counter& copied_bytes_ = get_counter("varve_store_compaction_copied_bytes_total",

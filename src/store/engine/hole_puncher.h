@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/engine/hole_tokens.h"
 #include "store/pack/pack_reader.h"
 
 namespace varve::store {
@@ -9,7 +10,8 @@ namespace varve::store {
 // Invariant: a hole is only in a record whose deletion is saved.
 class HolePuncher {
  public:
-  HolePuncher(StoreFiles& files, PackTable& table) : files_(files), table_(table) {}
+  HolePuncher(StoreFiles& files, PackTable& table, HoleTokens& tokens)
+      : files_(files), table_(table), tokens_(tokens) {}
 
   // A restart forgets the record, which is then left to compaction.
   void add_deleted_record(const IndexEntry& entry);
@@ -22,11 +24,12 @@ class HolePuncher {
 
   StoreFiles& files_;
   PackTable& table_;
+  HoleTokens& tokens_;
   std::map<PackId, std::vector<Location>> deleted_records_;
 };
 
-// Makes the entries of listing unreadable whose records have a hole. A pack without a saved state
-// needs this, since its footer still lists them.
+// Makes the entries of listing unreadable whose records have a hole. A pack needs this if its saved
+// state is missing or may be older than its holes, since its footer still lists them.
 Task<Status> exclude_holes(File& file, PackListing& listing, DeviceCheck check_device);
 
 }  // namespace varve::store

@@ -48,6 +48,7 @@ Task<> LocalStore::Components::run_space_polls() {
     co_await sleep_for(options.space_poll_interval);
     const Status status = co_await space.refresh();
     if (!status.ok()) spdlog::warn("cannot read the store's free space: error={}", status);
+    co_await files.detect_lost_directories(status);
   }
 }
 

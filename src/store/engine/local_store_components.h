@@ -80,14 +80,15 @@ struct LocalStore::Components {
   PackWriter writer{options, files, table, index_writer, device};
   SpaceManager space{options, files, table, index_writer, writer};
   PackList pack_list{options, files, table, space};
-  StoreRecovery recovery{files, table, pack_list, index_writer, reader};
+  HoleTokens hole_tokens{files};
+  StoreRecovery recovery{files, table, pack_list, hole_tokens, index_writer, reader};
   PutMarks put_marks{files, table, space};
   UnusedKeys& unused_keys = put_marks.get_unused_keys();
   SavedMarks saved_marks{files, index_state, index_reader, space};
   Sweeper sweeper{options, table, index_state, index_reader, put_marks, saved_marks};
   Semaphore sweep_mutex{1};
-  Compactor compactor{options, files,  table, pack_list, index_writer,
-                      reader,  writer, space, device};
+  Compactor compactor{options,      files,  table,  pack_list, hole_tokens,
+                      index_writer, reader, writer, space,     device};
   IntrusiveList<DropCandidates> drop_candidates;
   bool is_cleanup_due = false;
   bool is_cleanup_requested = false;

@@ -26,6 +26,8 @@ Task<Result<PackId>> StoreRecovery::recover() {
   VARVE_CO_RETURN_IF_ERROR(co_await pack_list_.load());
   highest_pack_id = std::max(highest_pack_id, pack_list_.get_last_listed_id());
   VARVE_CO_RETURN_IF_ERROR(co_await check_pack_lengths(lengths, saved_ids));
+  VARVE_CO_RETURN_IF_ERROR(co_await hole_tokens_.load());
+  VARVE_CO_RETURN_IF_ERROR(co_await delete_unknown_holes());
   PackId first_unknown_pack{UINT32_MAX};
   for (const auto& [number, directory_index] : pack_files) {
     const auto pack_id = static_cast<PackId>(number);
@@ -47,7 +49,13 @@ Task<Result<PackId>> StoreRecovery::recover() {
   pack_list_.finish_recovery();
   // From now on, a missing object of these packs is known to be damaged rather than torn. Saving
   // a loss is left to the cleanup, so that a crash before it is reported finds it again.
-  if (!table_.has_losses()) VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await table_.save()));
+  if (!table_.has_losses()) {
+    Status status = co_await table_.save();
+    for (const size_t index : hole_tokens_.list_unknown_directories()) {
+      if (status.ok()) status = ignore_full_device(co_await hole_tokens_.replace_token(index));
+    }
+    VARVE_CO_RETURN_IF_ERROR(ignore_full_device(status));
+  }
   co_return std::max(get_next(highest_pack_id), first_unindexed_pack);
 }
 
@@ -92,6 +100,42 @@ Task<Status> StoreRecovery::check_pack_lengths(const PackList::PackLengths& leng
       // It marks as deleted, and reports, the objects that the file lacks.
       VARVE_CO_RETURN_IF_ERROR(co_await reader_.read_live_entries(pack_id));
     }
+  }
+  co_return Status();
+}
+
+Task<Status> StoreRecovery::delete_unknown_holes() {
+  if (hole_tokens_.list_unknown_directories().empty()) co_return Status();
+  std::vector<PackId> pack_ids;
+  for (auto id = table_.find_next_pack(); id; id = table_.find_next_pack(*id)) {
+    const PackState& pack = *table_.find_pack(*id);
+    if (pack.live_count > 0 && !hole_tokens_.are_holes_known(pack.directory_index))
+      pack_ids.push_back(*id);
+  }
+  if (!pack_ids.empty()) spdlog::info("searching packs for holes: pack_count={}", pack_ids.size());
+  co_return co_await for_each_concurrently(
+      pack_ids.size(), max_concurrent_footer_count,
+      [&](size_t index) { return delete_holes(pack_ids[index]); });
+}
+
+// A hole is no loss: its deletion was right, and the write mark reveals the loss of a newer copy.
+Task<Status> StoreRecovery::delete_holes(PackId pack_id) {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await reader_.read_live_entries(pack_id));
+  if (entries.empty()) co_return Status();
+  PackListing listing;
+  for (const auto& [hash, location] : entries) {
+    listing.entries.push_back(
+        {.hash = hash, .offset = location.offset, .stored_size = location.stored_size});
+  }
+  const size_t directory_index = table_.find_pack(pack_id)->directory_index;
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const auto file,
+      co_await files_.open_file(FileKind::pack, get_value(pack_id), directory_index));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await exclude_holes(*file, listing, files_.get_device_check(directory_index)));
+  if (listing.has_damage) table_.report_unknown_loss();
+  for (size_t index = 0; index < entries.size(); ++index) {
+    if (!listing.entries[index].is_readable()) table_.mark_deleted(entries[index].location);
   }
   co_return Status();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/engine/hole_tokens.h"
 #include "store/engine/pack_list.h"
 #include "store/engine/pack_writer.h"
 #include "store/pack/pack_reader.h"
@@ -9,9 +10,14 @@ namespace varve::store {
 // Derives the pack table and the index from the packs. It never changes a pack.
 class StoreRecovery {
  public:
-  StoreRecovery(StoreFiles& files, PackTable& table, PackList& pack_list, IndexWriter& index,
-                PackReader& reader)
-      : files_(files), table_(table), pack_list_(pack_list), index_(index), reader_(reader) {}
+  StoreRecovery(StoreFiles& files, PackTable& table, PackList& pack_list, HoleTokens& hole_tokens,
+                IndexWriter& index, PackReader& reader)
+      : files_(files),
+        table_(table),
+        pack_list_(pack_list),
+        hole_tokens_(hole_tokens),
+        index_(index),
+        reader_(reader) {}
 
   // Loads what was saved, replays the packs after it, and returns an unused PackId.
   Task<Result<PackId>> recover();
@@ -26,6 +32,9 @@ class StoreRecovery {
   // Reports the packs that are missing or shorter than they were. saved_ids have a saved state.
   Task<Status> check_pack_lengths(const PackList::PackLengths& lengths,
                                   const absl::btree_set<PackId>& saved_ids);
+  // Marks as deleted the holes that are newer than the loaded tables.
+  Task<Status> delete_unknown_holes();
+  Task<Status> delete_holes(PackId pack_id);
   // Adds a pack that the saved table lacks, and returns its live entries.
   Task<Result<std::vector<IndexEntry>>> adopt_pack(PackId pack_id, size_t directory_index);
   Task<Result<bool>> has_footer(PackId pack_id);
@@ -35,6 +44,7 @@ class StoreRecovery {
   StoreFiles& files_;
   PackTable& table_;
   PackList& pack_list_;
+  HoleTokens& hole_tokens_;
   IndexWriter& index_;
   PackReader& reader_;
 };

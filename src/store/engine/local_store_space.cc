@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/safety_rule.h"
+
 namespace varve::store {
 
 namespace {
@@ -27,9 +29,21 @@ uint64_t count_reserved_sixths(ObjectClass object_class, Priority priority) {
   return priority == Priority::marking ? 4 : 5;
 }
 
+bool is_stripe_compaction(ObjectClass object_class, Priority priority) {
+  return object_class == ObjectClass::metadata && priority == Priority::compaction;
+}
+
 }  // namespace
 
 uint64_t SpaceManager::get_target_reserve_file_size() const {
+  return get_full_reserve_file_size() - (stripe_allowance_bytes_ ? get_loan_size() : 0);
+}
+
+uint64_t SpaceManager::get_loan_size() const {
+  return align_down(get_full_reserve_file_size() / 3, io_alignment);
+}
+
+uint64_t SpaceManager::get_full_reserve_file_size() const {
   const uint64_t file_bytes = std::max(table_.get_file_bytes(), expected_file_bytes_);
   const uint64_t size = std::min(file_bytes, writer_.get_target_pack_size()) * 3 / 2;
   return align_up(size, get_reserve_file_step(options_));
@@ -38,7 +52,7 @@ uint64_t SpaceManager::get_target_reserve_file_size() const {
 uint64_t SpaceManager::get_expiry_part_size() const {
   const uint64_t reserve_size =
       compute_reserve_size(options_.metadata_reserve, get_usage().capacity_bytes);
-  return align_up(std::min(get_target_reserve_file_size(), reserve_size) / 3, io_alignment);
+  return align_up(std::min(get_full_reserve_file_size(), reserve_size) / 3, io_alignment);
 }
 
 uint64_t SpaceManager::get_reserved_bytes(ObjectClass object_class, Priority priority,
@@ -86,6 +100,13 @@ Status SpaceManager::check_admission(ObjectClass object_class, Priority priority
 
 Status SpaceManager::admit_put(ObjectClass object_class, Priority priority, uint64_t byte_count) {
   Status status = check_admission(object_class, priority, byte_count);
+  if (stripe_allowance_bytes_ && is_stripe_compaction(object_class, priority)) {
+    const uint64_t allowance_bytes = *stripe_allowance_bytes_;
+    if (!status.ok() && byte_count > std::min(allowance_bytes, get_usage().available_bytes))
+      return status;
+    stripe_allowance_bytes_ = subtract_saturating(allowance_bytes, byte_count);
+    return {};
+  }
   if (status.ok() || count_reserved_sixths(object_class, priority) > 0 ||
       byte_count > std::min(expiry_allowance_bytes_.value_or(0), get_usage().available_bytes)) {
     return status;
@@ -108,6 +129,13 @@ Task<Status> SpaceManager::prepare_put(ObjectClass object_class, Priority priori
       VARVE_CO_RETURN_IF_ERROR(co_await refresh());
     }
   }
+  // The dead blocks of a stripe are no garbage of its packs, so only such puts can free them.
+  if (is_stripe_compaction(object_class, priority) && !stripe_allowance_bytes_ &&
+      !check_admission(object_class, priority, byte_count).ok() &&
+      is_rule_enforced("store.stripes_borrow_reserve_file")) {
+    stripe_allowance_bytes_ = get_loan_size();
+    co_return co_await refresh();
+  }
   if (count_reserved_sixths(object_class, priority) > 0 ||
       check_admission(object_class, priority, byte_count).ok()) {
     co_return Status();
@@ -119,6 +147,10 @@ Task<Status> SpaceManager::prepare_put(ObjectClass object_class, Priority priori
 Task<Status> SpaceManager::refresh() {
   const Semaphore::Permit lock = co_await mutex_.acquire();
   VARVE_CO_RETURN_IF_ERROR(co_await files_.refresh_space());
+  if (stripe_allowance_bytes_ &&
+      check_admission(ObjectClass::metadata, Priority::compaction, 2 * get_loan_size()).ok()) {
+    stripe_allowance_bytes_.reset();
+  }
   const auto can_allocate = [&](uint64_t file_size) {
     return !reserve_file_size_ ||
            file_size <= *reserve_file_size_ + files_.get_total_space().available_bytes;

@@ -6,7 +6,7 @@ namespace varve::store {
 
 // Decides which puts fit, and keeps the reserve file: an allocated file of one pack and a half,
 // which compaction frees when another user of the device has taken the reserves, and up to half a
-// pack more, which expiry frees.
+// pack more, which expiry frees. The compaction of stripes may borrow a third of the former.
 class SpaceManager {
  public:
   SpaceManager(const LocalStoreOptions& options, StoreFiles& files, const PackTable& table,
@@ -16,7 +16,8 @@ class SpaceManager {
   StoreUsage get_usage() const;
   Status admit_put(ObjectClass object_class, Priority priority, uint64_t byte_count);
   // Grows the reserve file ahead of the puts of the first pack. Frees its part for expiry, if such
-  // a put would be refused. That happens at most once between two compactions.
+  // a put would be refused. That happens at most once between two compactions. Likewise lends a
+  // part to a put of the compaction of stripes, until the store has regained its reserves.
   Task<Status> prepare_put(ObjectClass object_class, Priority priority, uint64_t byte_count);
   // Reads the free space of the devices, and resizes the reserve file unless it is released.
   Task<Status> refresh();
@@ -24,8 +25,9 @@ class SpaceManager {
   Task<Status> release_reserve_file();
   // Runs write with byte_count freed from the reserve file, which a later refresh takes back.
   Task<Status> write_with_reserve(uint64_t byte_count, Task<Status> write);
-  // Lets the next refresh allocate the reserve file again.
-  void end_reserve_file_release() {
+  // Lets the next refresh allocate the reserve file again. The compaction has freed freed_bytes.
+  void end_reserve_file_release(uint64_t freed_bytes) {
+    if (stripe_allowance_bytes_) *stripe_allowance_bytes_ += freed_bytes;
     is_reserve_file_released_ = false;
     expiry_allowance_bytes_.reset();
     expected_file_bytes_ = 0;
@@ -34,6 +36,9 @@ class SpaceManager {
  private:
   // Without the part for expiry, which counts as available.
   uint64_t get_target_reserve_file_size() const;
+  // That size before a loan.
+  uint64_t get_full_reserve_file_size() const;
+  uint64_t get_loan_size() const;
   uint64_t get_expiry_part_size() const;
   Status check_admission(ObjectClass object_class, Priority priority, uint64_t byte_count) const;
   uint64_t get_reserved_bytes(ObjectClass object_class, Priority priority,
@@ -52,6 +57,9 @@ class SpaceManager {
   uint64_t expected_file_bytes_ = 1;
   // What puts for expiry may still take of their part of the reserve file, once it is freed.
   std::optional<uint64_t> expiry_allowance_bytes_;
+  // Set during a loan: what the compaction of stripes may still take below its reserve. That is
+  // the loan and what has been freed since, so copies that free nothing cannot take more.
+  std::optional<uint64_t> stripe_allowance_bytes_;
   Semaphore mutex_{1};
 };
 

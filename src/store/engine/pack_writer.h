@@ -104,6 +104,9 @@ class PackWriter {
   Task<> run_commits();
   // Returns the priority at which the first commit is written.
   Priority get_write_priority() const;
+  // Returns nullopt if the write priority has risen above priority first.
+  Task<std::optional<DeviceScheduler::Permit>> acquire_device(Priority priority,
+                                                              uint64_t byte_count);
   Task<Status> write_extent(File& file, uint64_t offset, Buffer extent);
   Task<Status> execute_commit(Commit& commit);
   ExtentHeader make_extent_header(const OpenPack& pack, ExtentKind kind) const;
@@ -135,6 +138,8 @@ class PackWriter {
   size_t last_put_count_ = 0;  // Of the last commit with puts. It sizes the next one.
   Condition has_commits_;
   Condition has_due_commit_;
+  // Notified when a commit's priority rises, the queue falls behind, or the device is acquired.
+  Condition has_device_wait_changed_;
   Condition has_capacity_;
   Condition has_new_pack_id_limit_;
   TaskGroup tasks_;

@@ -14,6 +14,10 @@ namespace {
 
 // A device counts as unreadable if its identity and this many other files are.
 constexpr size_t max_checked_file_count = 8;
+// A directory fails its device once this many polls in a row cannot reach it.
+constexpr int max_unreachable_count = 3;
+// XFS creates a file only with some hundred KiB of free space.
+constexpr uint64_t spare_file_size = mebibyte;
 constexpr uint64_t max_envelope_size = 64 * mebibyte;
 
 struct EnvelopeHeader {
@@ -38,9 +42,9 @@ Identity decode_identity(const Buffer& payload) {
 }
 
 std::string_view get_file_prefix(FileKind kind) {
-  constexpr std::array prefixes{"identity",    "ballast", "temporary", "manifest", "table",
-                                "run",         "pack",    "journal",   "marks",    "list",
-                                "replacement", "range",   "list"};
+  constexpr std::array prefixes{
+      "identity", "ballast", "temporary",   "manifest", "table", "run",   "pack",  "journal",
+      "marks",    "list",    "replacement", "range",    "list",  "holes", "known", "spare"};
   return prefixes.at(get_value(kind));
 }
 
@@ -106,14 +110,54 @@ Task<Status> StoreFiles::open() {
       kinds.insert(kinds.end(), {FileKind::reserve_file, FileKind::marks, FileKind::pack_list,
                                  FileKind::pack_list_range});
     }
+    if (space_.size() > 1)
+      kinds.push_back(index == 0 ? FileKind::hole_token : FileKind::known_hole_token);
     for (const FileKind kind : kinds) VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, index));
   }
   const Identity identity{store_id_, space_.size(), {}, index_key_};
   for (size_t index = 0; is_new && index < space_.size(); ++index) {
-    VARVE_CO_RETURN_IF_ERROR(co_await save_envelope(
-        FileKind::identity, 0, Buffer::copy_from(get_object_bytes(identity)), index));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await save_identity(Buffer::copy_from(get_object_bytes(identity)), index));
   }
-  co_return co_await refresh_space();
+  for (size_t index = 1; index < space_.size(); ++index) {
+    VARVE_CO_RETURN_IF_ERROR(ignore_full_device(co_await allocate_spare_file(index)));
+  }
+  VARVE_CO_RETURN_IF_ERROR(co_await refresh_space());
+  record_file_systems();
+  co_return Status();
+}
+
+// A directory of an earlier release has no spare file. If a crash leaves it without an identity,
+// the next start adopts its packs like those of an added directory.
+Task<Status> StoreFiles::save_identity(Buffer identity, size_t directory_index) {
+  Status status = co_await save_envelope(FileKind::identity, 0, identity, directory_index);
+  for (const FileKind kind : {FileKind::spare, FileKind::identity}) {
+    if (!absl::IsResourceExhausted(status)) break;
+    VARVE_CO_RETURN_IF_ERROR(co_await remove_files(kind, directory_index));
+    status = co_await save_envelope(FileKind::identity, 0, identity, directory_index);
+  }
+  co_return status;
+}
+
+Task<Status> StoreFiles::allocate_spare_file(size_t directory_index) {
+  const auto file = co_await file_system_.open_file(get_path(FileKind::spare, 0, directory_index),
+                                                    OpenMode::create);
+  // A damaged spare file is no reason to give up the device.
+  if (!file.ok()) co_return Status();
+  co_return check_write(co_await (*file)->allocate(spare_file_size));
+}
+
+void StoreFiles::record_file_systems() {
+  for (size_t index = 0; index < space_.size(); ++index) {
+    const uint64_t id = space_[index].file_system_id;
+    const size_t first_index =
+        id == 0 ? index
+                : std::ranges::find(space_, id, &SpaceUsage::file_system_id) - space_.begin();
+    directory_states_[index] = {.file_system_id = id, .space_index = first_index};
+    if (first_index == index) continue;
+    spdlog::warn("directory={} and directory={} are on one file system, whose space counts once",
+                 options_.directories[first_index], options_.directories[index]);
+  }
 }
 
 Task<Result<bool>> StoreFiles::detect_replaced_directory() {
@@ -310,18 +354,56 @@ Task<Status> StoreFiles::check_readable(size_t directory_index) {
   const std::string identity_path = get_path(FileKind::identity, 0, directory_index);
   const Status status = co_await check_file_readable(file_system_, identity_path);
   if (status.ok()) co_return status;
-  // The identity may be what is damaged. The reserve file has no written block to read.
-  size_t checked_count = 0;
+  for (const std::string& path : co_await list_checked_paths(directory_index)) {
+    if ((co_await check_file_readable(file_system_, path)).ok()) co_return Status();
+  }
+  directory_states_[directory_index].has_failed_check = true;
+  co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}",
+                       options_.directories[directory_index], status);
+}
+
+// The identity may be what is damaged. The reserve file has no written block to read.
+Task<std::vector<std::string>> StoreFiles::list_checked_paths(size_t directory_index) {
+  std::vector<std::string> paths;
   for (const FileKind kind : {FileKind::pack_list, FileKind::table, FileKind::pack}) {
     const auto numbers = co_await list_directory(kind, directory_index);
     for (const uint64_t number : numbers.value_or(std::vector<uint64_t>())) {
-      if (++checked_count > max_checked_file_count) break;
-      const std::string path = get_path(kind, number, directory_index);
-      if ((co_await check_file_readable(file_system_, path)).ok()) co_return Status();
+      if (paths.size() == max_checked_file_count) co_return paths;
+      paths.push_back(get_path(kind, number, directory_index));
     }
   }
-  co_return make_error(StatusCode::kUnavailable, "directory={} is unreadable: {}",
-                       options_.directories[directory_index], status);
+  co_return paths;
+}
+
+// It reads no file. The DeviceMonitor reports a device that only fails reads, which may pass.
+Task<Status> StoreFiles::check_reachable(size_t directory_index) {
+  if (space_[directory_index].file_system_id != directory_states_[directory_index].file_system_id)
+    co_return absl::NotFoundError("its file system is no longer mounted there");
+  const Status status = (co_await open_file(FileKind::identity, 0, directory_index)).status();
+  if (status.ok()) co_return status;
+  for (const std::string& path : co_await list_checked_paths(directory_index)) {
+    if ((co_await file_system_.open_file(path, OpenMode::existing)).ok()) co_return Status();
+  }
+  co_return status;
+}
+
+Task<> StoreFiles::detect_lost_directories(Status refresh_status) {
+  for (size_t index = 0; index < space_.size(); ++index) {
+    DirectoryState& state = directory_states_[index];
+    if (refresh_status.ok() && !std::exchange(state.has_failed_check, false) &&
+        state.unreachable_count == 0 && space_[index].file_system_id == state.file_system_id) {
+      continue;
+    }
+    const Status status = co_await check_reachable(index);
+    state.unreachable_count = status.ok() ? 0 : state.unreachable_count + 1;
+    if (state.unreachable_count < max_unreachable_count ||
+        !is_rule_enforced("store.lost_directory_fails_device")) {
+      continue;
+    }
+    check_write(make_error(StatusCode::kInternal, "directory={} is lost: {}",
+                           options_.directories[index], status))
+        .IgnoreError();
+  }
 }
 
 Status StoreFiles::check_write(const Status& status) {
@@ -341,15 +423,19 @@ Task<Status> StoreFiles::refresh_space() {
 }
 
 void StoreFiles::consume_space(size_t directory_index, uint64_t size) {
-  uint64_t& available_bytes = space_[directory_index].available_bytes;
-  available_bytes -= std::min(available_bytes, size);
+  for (size_t index = 0; index < space_.size(); ++index) {
+    if (directory_states_[index].space_index != directory_states_[directory_index].space_index)
+      continue;
+    space_[index].available_bytes = subtract_saturating(space_[index].available_bytes, size);
+  }
 }
 
 SpaceUsage StoreFiles::get_total_space() const {
   SpaceUsage total;
-  for (const SpaceUsage& usage : space_) {
-    total.capacity_bytes += usage.capacity_bytes;
-    total.available_bytes += usage.available_bytes;
+  for (size_t index = 0; index < space_.size(); ++index) {
+    if (directory_states_[index].space_index != index) continue;
+    total.capacity_bytes += space_[index].capacity_bytes;
+    total.available_bytes += space_[index].available_bytes;
   }
   return total;
 }

@@ -28,6 +28,9 @@ enum class FileKind : uint32_t {
   replacement,
   pack_list_range,
   ranged_pack_list,  // It has the name of a pack_list, which only earlier releases write.
+  hole_token,
+  known_hole_token,  // The first directory's copy of a hole_token.
+  spare,             // Space for a new identity, in the directories that have no reserve_file.
 };
 
 // Maps file numbers to the indexes of their directories.
@@ -50,7 +53,10 @@ inline Status ignore_full_device(const Status& status) {
 class StoreFiles {
  public:
   StoreFiles(FileSystem& file_system, const LocalStoreOptions& options)
-      : file_system_(file_system), options_(options), space_(options.directories.size()) {}
+      : file_system_(file_system),
+        options_(options),
+        space_(options.directories.size()),
+        directory_states_(options.directories.size()) {}
 
   // Creates the directories, makes their entries durable and establishes the identity.
   Task<Status> open();
@@ -91,6 +97,9 @@ class StoreFiles {
   DeviceCheck get_device_check(size_t directory_index) {
     return [this, directory_index] { return check_readable(directory_index); };
   }
+  // Call it periodically, with the result of refresh_space. A directory in which no file can be
+  // opened any more, or whose device is unmounted, fails the device like a failed write.
+  Task<> detect_lost_directories(Status refresh_status);
   // Makes any error other than a full device the permanent device status, and returns that.
   Status check_write(const Status& status);
   const Status& get_device_status() const { return device_status_; }
@@ -98,6 +107,7 @@ class StoreFiles {
   Task<Status> refresh_space();
   // Accounts for a write until the next refresh_space.
   void consume_space(size_t directory_index, uint64_t size);
+  // Counts each file system once.
   SpaceUsage get_total_space() const;
   size_t get_directory_count() const { return space_.size(); }
   size_t get_emptiest_directory() const;
@@ -105,6 +115,21 @@ class StoreFiles {
   size_t select_run_directory(uint32_t shard_index) const;
 
  private:
+  struct DirectoryState {
+    uint64_t file_system_id = 0;  // As of open.
+    size_t space_index = 0;       // The first directory of that file system.
+    bool has_failed_check = false;
+    int unreachable_count = 0;  // Consecutive calls of detect_lost_directories.
+  };
+
+  // Returns the paths that check_readable tries after the identity.
+  Task<std::vector<std::string>> list_checked_paths(size_t directory_index);
+  // Fails if the directory is on another file system than at open, or none of its files opens.
+  Task<Status> check_reachable(size_t directory_index);
+  // Frees space for it if other files have filled the device.
+  Task<Status> save_identity(Buffer identity, size_t directory_index);
+  Task<Status> allocate_spare_file(size_t directory_index);
+  void record_file_systems();
   Task<Status> remove_files(FileKind kind, size_t directory_index);
   Task<Result<Buffer>> read_file(std::string path, uint64_t max_size);
   struct Identities {
@@ -124,6 +149,7 @@ class StoreFiles {
   bool has_replaced_directory_ = false;
   Status device_status_;
   std::vector<SpaceUsage> space_;
+  std::vector<DirectoryState> directory_states_;
   uint64_t next_temporary_number_ = 0;
 };
 
