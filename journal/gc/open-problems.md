@@ -11,8 +11,6 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - No Spin model covers the marks of a stripe's former holders. A simulator test does.
 - `GcRestartTest` [depends on the exact schedule](bugs/interrupted-mark-tasks-ran-last.md). Of 80 seeds on commit 2828d2f, one took 2.02 times the undisturbed cycle (limit 2), and one stored 1.52 times a low baseline sample (limit 1.5).
 - A sweep checks at most 1 M duplicate locators. Obsolete ones beyond that stay until later cycles, a scrub, or the death of their blocks, and a scrub counts a superseded one that it completes as restored.
-- Compaction can still exhaust a full cluster's reserves for a while. One run in 42 [stalled there](../store/measurements/space-under-faults.md#a-full-cluster-without-a-way-out). None has since a second fix, but that fix is not shown to address its cause.
-  While fewer than three nodes have space, a timeout of compaction's put is reported as a lack of space.
 - With stripes, a cycle [computes](measurements/collection-with-stripes.md) to 6.4 to 9.9 h, but **to 21 to 25 h, not 12, if every write causes one copy** of a survivor.
 - Four restarts make a cycle of 90 s 1.4 times as long, but [one of 10 s](measurements/collection-with-stripes.md#restarts) up to 4.1 times.
 - A restarted node keeps its locators and history for a cycle if it returns just as the stripes are finished.

@@ -5,7 +5,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 ## Dense nodes
 
 - One store [misses its targets](decisions/helper-loops.md#what-is-left) of throughput and CPU time, mostly since each copied block's old locator is looked up to drop it.
-- [Collection raises the write p99 tenfold](../bench/measurements/ten-retentions-on-real-machines.md#latency-by-phase) on real machines, and the repair of locators has no pacer.
+- The repair of locators has no pacer.
 - On 64 nodes, [a collection cycle computes to 61 h and a repair to 31 h](measurements/unit-costs.md), against targets of 12 and 4.
 - The [paging of filters and marks](decisions/index-memory.md#what-it-costs) has not been measured at a size at which it occurs by default.
 - A change of the first device, the return of a device, or a damaged page [rebuilds the whole index](decisions/index-through-device-changes.md) while the store serves nothing.

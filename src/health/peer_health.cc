@@ -14,6 +14,7 @@ Duration compute_backoff(RequestKind kind, Duration previous_backoff) {
   return std::clamp<Duration>(2 * previous_backoff, kind == RequestKind::put ? 1s : 40ms, 1s);
 }
 
+constexpr int max_get_delay_ratio = 4;
 constexpr Duration probe_interval = 250ms;
 constexpr Duration verdict_lifetime = 5s;
 constexpr Duration takeover_lifetime = 10s;
@@ -27,16 +28,21 @@ const std::set<NodeId>& get_impaired_nodes(const ClusterVerdict& verdict, Reques
 
 }  // namespace
 
+// TCP's estimator (RFC 6298). The bound keeps one pause from inflating later hedge delays.
+void PeerHealth::Channel::add_latency(RequestKind kind, Duration latency) {
+  const Duration max_latency =
+      (kind == RequestKind::put ? 500ms : 20ms) + 2 * smoothed_latency + 8 * latency_deviation;
+  const Duration error = std::min(latency, max_latency) - smoothed_latency;
+  smoothed_latency += error / 8;
+  latency_deviation += (std::chrono::abs(error) - latency_deviation) / 4;
+}
+
 void PeerHealth::record_response(NodeId node_id, RequestKind kind, MonotonicTime send_time) {
   const MonotonicTime now = clock_.get_monotonic_time();
   const std::lock_guard lock(mutex_);
   Channel& channel = channels_[get_value(kind)][node_id];
-  // TCP's estimator (RFC 6298). The bound keeps one pause from inflating later hedge delays.
-  const Duration max_latency = (kind == RequestKind::put ? 500ms : 20ms) +
-                               2 * channel.smoothed_latency + 8 * channel.latency_deviation;
-  const Duration error = std::min(now - send_time, max_latency) - channel.smoothed_latency;
-  channel.smoothed_latency += error / 8;
-  channel.latency_deviation += (std::chrono::abs(error) - channel.latency_deviation) / 4;
+  channel.add_latency(kind, now - send_time);
+  if (kind == RequestKind::get) all_gets_.add_latency(kind, now - send_time);
   channel.response_time = now;
   channel.unresponsive_since.reset();
   if (send_time >= channel.suspected_until + channel.backoff) channel.backoff = {};
@@ -104,9 +110,10 @@ Duration PeerHealth::get_smoothed_latency(NodeId node_id, RequestKind kind) cons
 Duration PeerHealth::get_hedge_delay(NodeId node_id, RequestKind kind, Duration min_delay,
                                      int latency_multiple) const {
   const std::lock_guard lock(mutex_);
-  const Channel& channel = get_channel(node_id, kind);
-  const Duration delay =
-      latency_multiple * channel.smoothed_latency + 4 * channel.latency_deviation;
+  Duration delay = get_channel(node_id, kind).compute_hedge_delay(latency_multiple);
+  // A suspected node gets no reads, so nothing would undo what its pauses add to its own estimate.
+  if (kind == RequestKind::get)
+    delay = std::min(delay, max_get_delay_ratio * all_gets_.compute_hedge_delay(latency_multiple));
   return std::max(min_delay, std::min(delay, max_hedge_delay));
 }
 

@@ -78,7 +78,8 @@ class PeerHealth {
   // Zero before the first response.
   Duration get_smoothed_latency(NodeId node_id, RequestKind kind) const;
   // The time after which a request should also go to another node: latency_multiple times the
-  // smoothed latency plus four deviations, from min_delay to max_hedge_delay.
+  // smoothed latency plus four deviations, from min_delay to max_hedge_delay. For gets it is at
+  // most a few times that of all nodes together.
   Duration get_hedge_delay(NodeId node_id, RequestKind kind, Duration min_delay,
                            int latency_multiple) const;
   // The time since the first failed request that no response has followed; zero if there is none.
@@ -115,6 +116,10 @@ class PeerHealth {
     bool is_probed = false;
 
     bool is_suspected(MonotonicTime now) const { return is_probed || now < suspected_until; }
+    void add_latency(RequestKind kind, Duration latency);
+    Duration compute_hedge_delay(int latency_multiple) const {
+      return latency_multiple * smoothed_latency + 4 * latency_deviation;
+    }
   };
   using Channels = std::map<NodeId, Channel>;
 
@@ -127,6 +132,7 @@ class PeerHealth {
   Scheduler& clock_;
   mutable std::mutex mutex_;
   std::array<Channels, request_kind_count> channels_;
+  Channel all_gets_;  // The latency over all nodes.
   std::map<NodeId, MonotonicTime> takeover_times_;
   MonotonicTime congested_until_ = MonotonicTime::min();
   MonotonicTime report_time_ = MonotonicTime::min();

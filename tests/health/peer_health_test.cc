@@ -44,6 +44,22 @@ TEST_F(PeerHealthTest, BackoffDoublesWithFailuresAndEndsWithResponses) {
   EXPECT_EQ(measure_backoff(), 40ms);
 }
 
+TEST_F(PeerHealthTest, RepeatedPausesDoNotDelayTheHedgesOfGets) {
+  const auto get_delay = [&] {
+    return health_.get_hedge_delay(peer_id, RequestKind::get, 10ms, 1);
+  };
+  for (int pause_count = 0; pause_count < 10; ++pause_count) {
+    health_.record_response(peer_id, RequestKind::get, now_ - 900ms);
+    for (int count = 0; count < 50; ++count)
+      health_.record_response(NodeId{2}, RequestKind::get, now_ - 1ms);
+    EXPECT_EQ(get_delay(), 10ms);
+  }
+  // The latency of all nodes still counts.
+  for (uint32_t count = 0; count < 100; ++count)
+    health_.record_response(NodeId{1 + count % 2}, RequestKind::get, now_ - 300ms);
+  EXPECT_GE(get_delay(), 300ms);
+}
+
 TEST_F(PeerHealthTest, SuspectsOneSlowNodeButNoneIfAllAreSlow) {
   EXPECT_EQ(list_suspects({30ms, 2ms, 3ms}), std::set{peer_id});
   EXPECT_TRUE(list_suspects({300ms, 200ms, 300ms}).empty());

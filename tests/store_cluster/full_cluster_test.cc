@@ -130,6 +130,103 @@ TEST(FullClusterTest, CompactionAndExpiryEachHaveAReserveOfTheirOwn) {
   }
 }
 
+// No node is full yet, and the survivors of all stripes exceed the free space.
+TEST(FullClusterTest, CompactionOfStripesLeavesTheReserves) {
+  expect_rule_is_necessary("stripe.batches_fit_free_space", "headroom_bytes", []() -> Status {
+    StripeCluster cluster(make_small_options());
+    StoreCluster::Objects blocks = fill_to_ratio(cluster, 0.68);
+    size_t index = 0;
+    std::erase_if(blocks, [&](const EncodedObject& /*block*/) { return index++ % 3 == 0; });
+    const GcEpoch epoch = cluster.begin_epoch();
+    cluster.collect_garbage(epoch, blocks);
+    const uint64_t initial_bytes = cluster.read_status().live_bytes;
+    uint64_t headroom_bytes = 0;
+    for (const StoreUsage& usage : list_usage(cluster)) headroom_bytes += usage.headroom_bytes;
+    const Future<Status> result = cluster.start_collection(epoch, blocks);
+    uint64_t growth_bytes = 0;
+    const auto is_finished = [&] {
+      uint64_t live_bytes = 0;
+      for (const StoreUsage& usage : list_usage(cluster)) live_bytes += usage.live_bytes;
+      growth_bytes = std::max(growth_bytes, subtract_saturating(live_bytes, initial_bytes));
+      return result.is_ready();
+    };
+    EXPECT_TRUE(cluster.run_until(is_finished, 10min));
+    if (growth_bytes > headroom_bytes / 4) {
+      return make_error(StatusCode::kResourceExhausted, "growth_bytes={} of headroom_bytes={}",
+                        growth_bytes, headroom_bytes);
+    }
+    VARVE_RETURN_IF_ERROR(cluster.run(result.wait_for_value()));
+    EXPECT_LT(cluster.read_status().live_bytes, initial_bytes * 3 / 4);
+    return cluster.read_and_compare(blocks);
+  });
+}
+
+TEST(FullClusterTest, StripesAreCompactedOnDevicesThatOtherFilesHaveFilled) {
+  expect_rule_is_necessary("store.stripes_borrow_reserve_file", "live_bytes", []() -> Status {
+    StripeCluster cluster;
+    for (const NodeId id : cluster.get_store_ids()) limit_free_space(cluster, id, 200 * mebibyte);
+    const StoreCluster::Objects blocks = omit_blocks(fill_to_ratio(cluster, 1.0), 2);
+    cluster.run_for(5s);
+    for (const NodeId id : cluster.get_store_ids()) {
+      simulator::SimulatedDisk& device = cluster.get_store_host(id).get_disk();
+      const auto file = cluster.run(device.open_file("/data/other", OpenMode::create));
+      VARVE_RETURN_IF_ERROR(file.status());
+      VARVE_RETURN_IF_ERROR(cluster.run(
+          (*file)->allocate(device.get_options().capacity_bytes - device.get_used_bytes())));
+    }
+    cluster.run_for(5s);
+    const uint64_t initial_bytes = cluster.read_status().live_bytes;
+    for (int count = 0; count < 4; ++count) {
+      cluster.run_cycle(blocks).IgnoreError();
+      cluster.run_for(15s);
+    }
+    if (const uint64_t live_bytes = cluster.read_status().live_bytes;
+        live_bytes > initial_bytes * 3 / 5) {
+      return make_error(StatusCode::kResourceExhausted, "live_bytes={} of initial_bytes={} stay",
+                        live_bytes, initial_bytes);
+    }
+    return cluster.read_and_compare(blocks);
+  });
+}
+
+TEST(FullClusterTest, PutsBesideTwoFullNodesLeaveNoPartialStripes) {
+  expect_rule_is_necessary("stripe.put_avoids_node_without_headroom", "ratio", []() -> Status {
+    StripeCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(2000)));
+    // The reserve file shrinks with the capacity, and the second round takes that space too.
+    for (int round = 0; round < 2; ++round) {
+      for (const NodeId id : {NodeId{2}, NodeId{3}}) limit_free_space(cluster, id, 0);
+      cluster.run_for(5s);
+    }
+    const uint64_t initial_bytes = cluster.read_status().live_bytes;
+    double written_bytes = 0;
+    for (int count = 0; count < 20; ++count) {
+      const StoreCluster::Objects blocks = cluster.create_objects(100);
+      for (const EncodedObject& block : blocks) written_bytes += block.bytes.size();
+      VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+    }
+    const double ratio = (cluster.read_status().live_bytes - initial_bytes) / written_bytes;
+    return ratio < 3.3 ? Status() : make_error(StatusCode::kInternal, "the ratio is {}", ratio);
+  });
+}
+
+// After the two timeouts no group is left, and the node of the first is no longer suspected.
+TEST(FullClusterTest, TimeoutOfACompactionIsNoLackOfSpace) {
+  StripeCluster cluster(make_small_options());
+  while (std::ranges::count(list_usage(cluster), false, &StoreUsage::is_full) > 0)
+    ASSERT_OK(cluster.put(cluster.create_objects(20)));
+  cluster.run_for(5s);
+  const auto stall_device = [&](NodeId id) {
+    cluster.get_store_host(id).get_disk().get_options().latency = {1h, 1h};
+  };
+  stall_device(NodeId{2});
+  cluster.schedule_after(4s, [&] { stall_device(NodeId{3}); });
+  const Status status = cluster.call(cluster.get_client().put(
+      cluster.create_objects(10), ObjectClass::moved_block, GcEpoch{}, Priority::compaction));
+  // With a few seeds, the put stores copies on the three other nodes instead.
+  if (!status.ok()) EXPECT_EQ(status.code(), StatusCode::kUnavailable) << status;
+}
+
 TEST(FullClusterTest, CancelledDrainFreesTheSurplusCopies) {
   StoreCluster cluster(make_small_options());
   const auto blocks = fill_to_ratio(cluster, 0.63);

@@ -199,5 +199,28 @@ TEST(StaleLocatorTest, SearchFindsAMovingObjectWhileANodeIsPaused) {
   EXPECT_OK(cluster.run(contents.wait_for_value()).status());
 }
 
+TEST(PayloadReadTest, BlocksOfADroppedStripeAreReadWithoutWaitingForAPausedNode) {
+  for (size_t paused_index = 0; paused_index < 5; ++paused_index) {
+    StripeCluster cluster;
+    const StoreCluster::Objects blocks = cluster.create_objects(100);
+    ASSERT_OK(cluster.put(blocks));
+    PayloadStripes& stripes = *cluster.create_client().get_payload_stripes();
+    cluster.run_for(100ms);
+    const auto locators = cluster.call(stripes.write_blocks(blocks, {}));
+    ASSERT_OK(locators);
+    std::vector<ManifestEntry> entries;
+    for (size_t index = 0; index < blocks.size(); ++index)
+      entries.push_back({blocks[index].hash, (*locators)[index]});
+    const StripeId id = locators->front().fragment_id.stripe_id;
+    const size_t width = cluster.read_table().groups[id.group_index].members.size();
+    for (FragmentIndex index = 0; index < width; ++index) cluster.drop_fragment({id, index});
+
+    cluster.get_store_host(cluster.get_store_ids()[paused_index]).pause();
+    const auto contents = cluster.call(run_with_timeout(500ms, stripes.read_blocks(entries)));
+    ASSERT_OK(contents);
+    EXPECT_EQ(collect_hashes(encode_objects(*contents)), collect_hashes(blocks));
+  }
+}
+
 }  // namespace
 }  // namespace varve::store

@@ -299,10 +299,13 @@ Task<Status> BlockPutter::write_new_blocks(const Put& put, std::span<const size_
     selected_blocks.reserve(indexes.size());
     for (const size_t index : indexes) selected_blocks.push_back(put.blocks[index]);
   }
+  Status error;
   const Locators new_locators = co_await writer_.write_blocks(
-      put.request, selected_blocks.empty() ? put.blocks : selected_blocks);
+      put.request, selected_blocks.empty() ? put.blocks : selected_blocks, &error);
   if (!std::ranges::all_of(new_locators, &std::optional<FragmentRange>::has_value) &&
       needs_stripes(put.request)) {
+    if (is_transient_error(error))
+      co_return make_error(StatusCode::kUnavailable, "no group has stored a stripe: {}", error);
     co_return absl::ResourceExhaustedError("the store is full, and no group accepts a stripe");
   }
   for (size_t position = 0; position < indexes.size(); ++position)

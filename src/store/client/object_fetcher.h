@@ -172,6 +172,7 @@ class ObjectFetcher {
   absl::flat_hash_map<NodeId, NodeQueue> node_queues_;
   uint64_t slice_number_ = 0;
   Condition has_queued_fetches_;
+  std::set<FragmentId> pending_manifest_ids_;  // Of the running calls of cache_manifest.
   HintPolicy hint_policy_;
   ObjectVerifier verifier_;
   StripeReader stripes_{context_, placement_, peers_};

@@ -55,7 +55,10 @@ Task<> ObjectFetcher::fetch_run(FetchList fetches) {
 }
 
 Task<> ObjectFetcher::cache_manifest(FragmentId id) {
+  // Behind a long queue, every other read of the fragment would request its manifest again.
+  if (!pending_manifest_ids_.insert(id).second) co_return;
   cache_.get_locators().insert_neighbors(co_await stripes_.try_read_manifest(id));
+  pending_manifest_ids_.erase(id);
 }
 
 // Only a search uses the slow way, since another owner may know a newer locator.

@@ -88,8 +88,8 @@ Task<Result<PayloadStripes::LoadedBlocks>> PayloadStripes::load_blocks(
     std::span<const ManifestEntry> blocks) {
   LoadedBlocks loaded{std::vector<EncodedObject>(blocks.size()),
                       std::vector<Result<Buffer>>(blocks.size(), absl::UnknownError(""))};
-  for (const bool is_recovery : {false, true})
-    co_await load_from_stripes(blocks, is_recovery, loaded);
+  co_await load_from_stripes(blocks, /*is_recovery=*/false, loaded);
+  co_await recover_or_look_up(blocks, loaded);
   std::vector<size_t> missing_indexes;
   for (size_t index = 0; index < blocks.size(); ++index) {
     if (!loaded.contents[index].ok()) missing_indexes.push_back(index);
@@ -115,6 +115,42 @@ Task<Result<PayloadStripes::LoadedBlocks>> PayloadStripes::load_blocks(
   co_return loaded;
 }
 
+// Either waits for every node if it finds nothing, so neither may precede the other.
+Task<> PayloadStripes::recover_or_look_up(std::span<const ManifestEntry> blocks,
+                                          LoadedBlocks& loaded) {
+  std::vector<size_t> indexes;
+  std::vector<Hash> hashes;
+  for (size_t index = 0; index < blocks.size(); ++index) {
+    if (loaded.contents[index].ok()) continue;
+    indexes.push_back(index);
+    hashes.push_back(blocks[index].hash);
+  }
+  if (indexes.empty()) co_return;
+  bool is_finished = false;
+  Condition has_finished;
+  const auto recover = [&]() -> Task<> {
+    co_await load_from_stripes(blocks, /*is_recovery=*/true, loaded);
+    is_finished = true;
+    has_finished.notify_all();
+  };
+  const auto look_up = [&]() -> Task<> {
+    const auto found = co_await store_.get_many(std::move(hashes), CachePolicy::bypass);
+    if (!found.ok()) co_return;
+    auto encode = [contents = *found] { return encode_objects(contents); };
+    std::vector<EncodedObject> objects = co_await run_in_worker(std::move(encode));
+    for (size_t position = 0; position < indexes.size(); ++position) {
+      loaded.contents[indexes[position]] = (*found)[position];
+      loaded.objects[indexes[position]] = std::move(objects[position]);
+    }
+    is_finished = true;
+    has_finished.notify_all();
+  };
+  TaskGroup tasks;
+  tasks.spawn(recover());
+  tasks.spawn(look_up());
+  while (!is_finished) co_await has_finished.wait();
+}
+
 Task<> PayloadStripes::load_from_stripes(std::span<const ManifestEntry> blocks, bool is_recovery,
                                          LoadedBlocks& loaded) {
   std::vector<size_t> indexes;
@@ -137,6 +173,7 @@ Task<> PayloadStripes::load_from_stripes(std::span<const ManifestEntry> blocks, 
     contents = co_await run_in_worker(std::move(decode));
   }
   for (size_t position = 0; position < indexes.size(); ++position) {
+    if (loaded.contents[indexes[position]].ok()) continue;  // A look-up has found it meanwhile.
     if (!read.statuses[position].ok()) contents[position] = read.statuses[position];
     loaded.contents[indexes[position]] = std::move(contents[position]);
     loaded.objects[indexes[position]] = std::move(read.blocks[position]);

@@ -49,6 +49,8 @@ class PayloadStripes {
   Task<T> call_delegate(Function function);
   // Fails only if a block is neither readable nor lost.
   Task<Result<LoadedBlocks>> load_blocks(std::span<const ManifestEntry> blocks);
+  // Recovers the blocks that loaded lacks, and meanwhile looks them up by their hashes.
+  Task<> recover_or_look_up(std::span<const ManifestEntry> blocks, LoadedBlocks& loaded);
   Task<> load_from_stripes(std::span<const ManifestEntry> blocks, bool is_recovery,
                            LoadedBlocks& loaded);
   Task<Result<std::vector<EncodedObject>>> load_objects(std::vector<ManifestEntry> blocks);

@@ -19,11 +19,16 @@ constexpr uint64_t range_unit_size = 256 * kibibyte;
 // A slow device and a stalled one differ only in whether they complete a write.
 constexpr Duration write_stall_timeout = 1min;
 constexpr Duration write_ping_interval = 1s;
+constexpr Duration read_progress_interval = 1s;
+// Bounds the wait for a node that completes only the reads of others.
+constexpr Duration read_stall_timeout = 1min;
+// More slow nodes than this are not explained by faults.
+constexpr size_t max_faulty_node_count = 2;
 
 // Hedging diverts these from a failed node, so their timeout matters only if no other one is left.
 bool is_hedged_write(const StorePeers::Request& request, rpc::Method method) {
   return request.handle_hedge_timeout && !is_background(request.priority) &&
-         method != get_objects_method && method != read_ranges_method;
+         !is_read_method(method);
 }
 
 bool is_large_read(const StorePeers::Request& request) {
@@ -73,14 +78,14 @@ Task<Result<Buffer>> StorePeers::call_until_stalled(NodeId id, std::string addre
                                                     rpc::Method method, BufferChain body) {
   Peer& peer = get_peer(id);
   const MonotonicTime send_time = context_.runtime.get_monotonic_time();
-  const auto position = peer.write_send_times.insert(peer.write_send_times.end(), send_time);
-  const absl::Cleanup remove_send_time = [&] { peer.write_send_times.erase(position); };
+  const auto position = peer.writes.send_times.insert(peer.writes.send_times.end(), send_time);
+  const absl::Cleanup remove_send_time = [&] { peer.writes.send_times.erase(position); };
   std::optional<Result<Buffer>> response;
   Condition has_response;
   TaskGroup tasks;
   tasks.spawn(store_result(context_.rpc.call(address, method, std::move(body), Duration::max()),
                            response, has_response));
-  const auto send_ping = [&]() -> Task<> {
+  const auto send_rpc_ping = [&]() -> Task<> {
     (co_await context_.rpc.call(address, rpc::ping_method, {}, write_ping_interval)).IgnoreError();
   };
   for (MonotonicTime progress_time = send_time; !response;) {
@@ -94,23 +99,69 @@ Task<Result<Buffer>> StorePeers::call_until_stalled(NodeId id, std::string addre
                            id, write_stall_timeout / 1s);
     }
     // A ping without a response makes the connection fail, unless it receives a report of progress.
-    if (now - peer.writes.last_response_time >= write_ping_interval) tasks.spawn(send_ping());
+    if (now - peer.writes.last_response_time >= write_ping_interval) tasks.spawn(send_rpc_ping());
   }
   co_return *std::move(response);
 }
 
-// Only writes that overlap this one count, so a former partition or pause has no effect.
-bool StorePeers::are_most_writes_as_slow(MonotonicTime send_time) const {
+Task<Result<Buffer>> StorePeers::call_until_reads_stall(NodeId id, std::string address,
+                                                        rpc::Method method, BufferChain body) {
+  Peer& peer = get_peer(id);
+  const MonotonicTime send_time = context_.runtime.get_monotonic_time();
+  std::optional<Result<Buffer>> response;
+  Condition has_response;
+  TaskGroup tasks;
+  tasks.spawn(
+      store_result(context_.rpc.call(std::move(address), method, std::move(body), Duration::max()),
+                   response, has_response));
+  const Duration interval = std::min(read_progress_interval, options_.request_timeout);
+  for (MonotonicTime progress_time = send_time; !response;) {
+    if (co_await has_response.wait_for(interval) || response) break;
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (peer.reads.last_acknowledged_send_time <= send_time)
+      progress_time = std::max(progress_time, peer.reads.last_response_time);
+    const bool is_queue_advancing = now <= peer.read_progress_time + 2 * read_progress_interval &&
+                                    is_rule_enforced("store.read_waits_in_advancing_queue");
+    if (now - progress_time >=
+        (is_queue_advancing ? read_stall_timeout : options_.request_timeout)) {
+      co_return make_error(StatusCode::kDeadlineExceeded,
+                           "store node_id={} has completed no earlier read for {} ms", id,
+                           (now - progress_time) / 1ms);
+    }
+    if (now < peer.progress_request_time + read_progress_interval) continue;
+    peer.progress_request_time = now;
+    ping_tasks_.spawn(send_ping(id));
+  }
+  co_return *std::move(response);
+}
+
+// Only requests that overlap this one count, so a former partition or pause has no effect.
+bool StorePeers::is_as_slow(const Channel& channel, MonotonicTime send_time) const {
   const MonotonicTime now = context_.runtime.get_monotonic_time();
   const Duration min_latency = (now - send_time) / 2;
-  const size_t slow_count = std::ranges::count_if(peers_, [&](const auto& entry) {
-    const Peer& peer = entry.second;
-    const Channel& writes = peer.writes;
-    return (!peer.write_send_times.empty() && now - peer.write_send_times.front() >= min_latency) ||
-           (writes.last_response_time > send_time &&
-            writes.last_response_time - writes.last_acknowledged_send_time >= min_latency);
-  });
+  return (!channel.send_times.empty() && now - channel.send_times.front() >= min_latency) ||
+         (channel.last_response_time > send_time &&
+          channel.last_response_time - channel.last_acknowledged_send_time >= min_latency);
+}
+
+bool StorePeers::are_most_writes_as_slow(MonotonicTime send_time) const {
+  const size_t slow_count = std::ranges::count_if(
+      peers_, [&](const auto& entry) { return is_as_slow(entry.second.writes, send_time); });
   return 2 * slow_count > placement_.get_table()->members.size();
+}
+
+// Unlike a put, a read involves few nodes of a large cluster, so those that respond decide too.
+bool StorePeers::are_most_reads_as_slow(MonotonicTime send_time) const {
+  size_t slow_count = 0, responding_count = 0, slow_responding_count = 0;
+  for (const auto& [id, peer] : peers_) {
+    const bool is_slow = is_as_slow(peer.reads, send_time);
+    const bool is_responding = peer.reads.last_response_time > send_time;
+    slow_count += is_slow ? 1 : 0;
+    responding_count += is_responding ? 1 : 0;
+    slow_responding_count += is_slow && is_responding ? 1 : 0;
+  }
+  return slow_count > std::max(max_faulty_node_count, placement_.get_table()->members.size() / 2) ||
+         slow_responding_count > std::max(max_faulty_node_count, responding_count / 2);
 }
 
 // A direct read has no timeout and reveals no table version, so it cannot be the last resort.
@@ -223,6 +274,12 @@ Task<Result<T>> StorePeers::track_exchange(const Request& request, Channel& chan
   std::optional<Semaphore::Permit> permit = channel.window.try_acquire(unit_count);
   if (!permit) permit = co_await channel.window.acquire(unit_count);
   send_time = context_.runtime.get_monotonic_time();
+  const bool is_read = channel.kind == health::RequestKind::get;
+  const auto position = is_read ? channel.send_times.insert(channel.send_times.end(), *send_time)
+                                : channel.send_times.end();
+  const absl::Cleanup remove_send_time = [&] {
+    if (is_read) channel.send_times.erase(position);
+  };
   Result<T> response = co_await exchange;
   if (response.ok()) {
     channel.last_response_time = context_.runtime.get_monotonic_time();
@@ -267,6 +324,14 @@ Task<> StorePeers::detect_hedge_timeout(const Request& request, Channel& channel
     const bool is_queue_advancing = channel.last_response_time > *start_time &&
                                     channel.last_acknowledged_send_time <= *send_time + delay;
     start_time = is_queue_advancing ? std::optional(channel.last_response_time) : std::nullopt;
+  }
+  // The cause is then the load. A hedge reads several fragments, and a suspicion makes all later
+  // reads do so, which would keep the devices overloaded.
+  while (channel.kind == health::RequestKind::get &&
+         are_most_reads_as_slow(send_time.value_or(creation_time)) &&
+         is_rule_enforced("store.overload_is_not_hedged")) {
+    const Duration age = context_.runtime.get_monotonic_time() - send_time.value_or(creation_time);
+    co_await sleep_for(std::max(channel.min_hedge_delay, age / 8));
   }
   // A late put becomes one message per fallback node, which is dozens in a large cluster. If many
   // nodes are late at once, the cause is this node or the network, and those messages would prolong
@@ -331,8 +396,10 @@ Task<Result<Buffer>> StorePeers::exchange_messages(const Request& request, rpc::
   Task<Result<Buffer>> exchange =
       is_hedged_write(request, method)
           ? call_until_stalled(request.node_id, record->store_address(), method, std::move(message))
-          : context_.rpc.call(record->store_address(), method, std::move(message),
-                              options_.request_timeout);
+      : is_read_method(method) ? call_until_reads_stall(request.node_id, record->store_address(),
+                                                        method, std::move(message))
+                               : context_.rpc.call(record->store_address(), method,
+                                                   std::move(message), options_.request_timeout);
   const Result<Buffer> body = co_await exchange;
   VARVE_CO_RETURN_IF_ERROR(body.status());
   co_return process_response(request, *body, read_number);
@@ -354,6 +421,8 @@ Result<Buffer> StorePeers::process_response(const Request& request, const Buffer
   }
   peer.is_busy = header.is_busy != 0;
   peer.has_excluded_device = (header.flags & excluded_device_flag) != 0;
+  if ((header.flags & read_queue_advances_flag) != 0)
+    peer.read_progress_time = context_.runtime.get_monotonic_time();
   record_headroom(request.node_id, header.headroom_bytes);
   placement_.observe_version(header.table_version);
   if (header.is_table_stale != 0) {
@@ -433,14 +502,15 @@ Task<> StorePeers::open_connections() {
     std::ranges::sort(ids);
     std::ranges::rotate(ids, std::ranges::upper_bound(ids, context_.node_id));
     for (const NodeId id : ids) {
-      ping_tasks_.spawn(open_connection(id));
+      ping_tasks_.spawn(send_ping(id));
       co_await sleep_for(connect_interval);
     }
     if (ids.empty()) co_await placement_.wait_for_change();
   }
 }
 
-Task<> StorePeers::open_connection(NodeId id) { co_await ping_node(id); }
+// A response opens the connection and shows the node's progress. A timeout fails the connection.
+Task<> StorePeers::send_ping(NodeId id) { co_await ping_node(id); }
 
 void StorePeers::suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time) {
   context_.health.record_failure(id, kind, send_time);

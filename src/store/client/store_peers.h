@@ -105,6 +105,8 @@ class StorePeers {
     int latency_multiple;
     // Of the most recent response, and of its request.
     MonotonicTime last_response_time, last_acknowledged_send_time;
+    // Of the clients' reads or the hedged writes in flight, oldest first.
+    std::list<MonotonicTime> send_times;
   };
   struct Peer {
     explicit Peer(const StoreClientOptions& options)
@@ -117,7 +119,9 @@ class StorePeers {
     ProcessId process_id{};
     uint64_t restart_count = 0;
     bool is_busy = false;
-    std::list<MonotonicTime> write_send_times;  // Of the hedged writes in flight, oldest first.
+    // Of the last response with read_queue_advances_flag, and of the last request for one.
+    MonotonicTime read_progress_time = MonotonicTime::min();
+    MonotonicTime progress_request_time = MonotonicTime::min();
     bool has_excluded_device = false;
   };
 
@@ -132,8 +136,14 @@ class StorePeers {
   // making progress, or if the node has completed no earlier write for write_stall_timeout.
   Task<Result<Buffer>> call_until_stalled(NodeId id, std::string address, rpc::Method method,
                                           BufferChain body);
-  // True if most nodes have a concurrent write that has taken half as long as the one of send_time.
+  // Sends a read. After request_timeout it fails, unless the node is working through a queue of
+  // reads: it would still perform this one, and a repetition would only lengthen that queue.
+  Task<Result<Buffer>> call_until_reads_stall(NodeId id, std::string address, rpc::Method method,
+                                              BufferChain body);
+  // True if channel has a concurrent request that has taken half as long as the one of send_time.
+  bool is_as_slow(const Channel& channel, MonotonicTime send_time) const;
   bool are_most_writes_as_slow(MonotonicTime send_time) const;
+  bool are_most_reads_as_slow(MonotonicTime send_time) const;
   bool may_read_directly(const Request& request, uint64_t unit_count);
   // Sends the request only if direct_reads is empty or fails. It takes unit_count of the window.
   Task<Result<std::vector<EncodedObject>>> read(Request request, rpc::Method method, Buffer payload,
@@ -146,7 +156,7 @@ class StorePeers {
   // Notes what the header of a node's response says, and returns the payload.
   Result<Buffer> process_response(const Request& request, const Buffer& body,
                                   std::optional<meta::ReadNumber> read_number);
-  Task<> open_connection(NodeId id);
+  Task<> send_ping(NodeId id);
   void record_headroom(NodeId id, uint64_t headroom_bytes);
   void count_store_nodes_per_server();
   void suspect_node(NodeId id, health::RequestKind kind, MonotonicTime send_time);

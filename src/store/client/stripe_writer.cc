@@ -75,12 +75,14 @@ double estimate_put_expansion(const PlacementView& placement, const StorePeers& 
 }
 
 Task<StripeWriter::Locators> StripeWriter::write_blocks(StorePeers::Request request,
-                                                        std::span<const EncodedObject> blocks) {
+                                                        std::span<const EncodedObject> blocks,
+                                                        Status* error) {
   Write write{.request = std::move(request),
               .blocks = blocks,
               .locators = Locators(blocks.size()),
               .send_window = Semaphore(options_.max_bytes_per_put)};
   co_await write_part(write, blocks, 0);
+  if (error != nullptr) *error = write.error;
   co_return std::move(write.locators);
 }
 
@@ -113,6 +115,7 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
       co_return;
     }
     abandoned_stripes.Increment();
+    if (!absl::IsResourceExhausted(write.error)) write.error = status;
     if (absl::IsFailedPrecondition(status)) co_await placement_.wait_for_newest_table();
   }
 }
@@ -120,6 +123,15 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
 std::optional<GroupIndex> StripeWriter::select_group(const Write& write) {
   absl::flat_hash_set<NodeId> usable_ids = peers_.list_writable_nodes();
   for (const NodeId id : write.failed_ids) usable_ids.erase(id);
+  // The other members would keep their fragments of a stripe that such a node refuses.
+  if (write.request.object_class != ObjectClass::metadata && placement_.has_full_nodes() &&
+      is_rule_enforced("stripe.put_avoids_node_without_headroom")) {
+    absl::erase_if(usable_ids, [&](NodeId id) {
+      const auto headroom_bytes = peers_.get_headroom_estimator().find_headroom_bytes(id);
+      return placement_.is_node_full(id) &&
+             headroom_bytes.value_or(UINT64_MAX) < write.blocks.size() * block_size / 2;
+    });
+  }
   absl::flat_hash_set<NodeId> full_ids;
   for (const NodeId id : usable_ids) {
     if (placement_.is_node_full(id)) full_ids.insert(id);

@@ -34,8 +34,10 @@ class StripeWriter {
       : context_(context), placement_(placement), peers_(peers), options_(options) {}
 
   // Returns a locator for each block all of whose stripe's fragments were acknowledged. Fragments
-  // are put with copies of request.
-  Task<Locators> write_blocks(StorePeers::Request request, std::span<const EncodedObject> blocks);
+  // are put with copies of request. error, unless it is null, receives the failure of a fragment's
+  // put, by preference one for a lack of space.
+  Task<Locators> write_blocks(StorePeers::Request request, std::span<const EncodedObject> blocks,
+                              Status* error = nullptr);
 
  private:
   struct Write {
@@ -44,6 +46,7 @@ class StripeWriter {
     Locators locators;
     std::set<NodeId> failed_ids;
     Semaphore send_window;
+    Status error;
   };
 
   Task<> write_part(Write& write, std::span<const EncodedObject> blocks, size_t attempt_count);

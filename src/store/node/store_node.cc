@@ -17,7 +17,7 @@ struct StoreNode::Components {
         admission(context, *store, placement, options, signal,
                   [this] { return stripes.repairer.create_report(); }),
         offsets(context, *store, options, signal),
-        service(context, *store, placement, admission, offsets, options.has_excluded_device),
+        service(context, *store, placement, admission, offsets, options),
         copier(context, *store, placement, options),
         repairer(context, *store, placement, admission, service, copier, options),
         stripes(context, *store, placement, options),

@@ -58,6 +58,8 @@ enum StoreResponseFlag : uint8_t {
   excluded_device_flag = 2,
   // A ResponseOffset precedes the payload.
   has_offset_flag = 4,
+  // The node has a queue of clients' reads, and has completed the oldest of them recently.
+  read_queue_advances_flag = 8,
 };
 
 struct StoreResponseHeader {

@@ -21,6 +21,10 @@ inline constexpr rpc::Method drop_unused_method{0x0331};
 inline constexpr rpc::Method list_small_objects_method{0x0333};
 inline constexpr rpc::Method discard_fragments_method{0x0332};
 
+inline bool is_read_method(rpc::Method method) {
+  return method == get_objects_method || method == read_ranges_method;
+}
+
 // Its key is the hash for an object, a locator key, or zero if another writer has claimed the hash.
 using FoundCopy = PrefixMatch;
 

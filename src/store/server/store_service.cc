@@ -14,6 +14,11 @@ namespace varve::store {
 namespace {
 
 constexpr Duration publication_timeout = 2s;
+// See read_queue_advances_flag. With the age that a client accepts, it is the request_timeout.
+constexpr Duration read_progress_lifetime = 3s;
+// Four times the reads that a device has in flight. The steps of more requests would interleave, so
+// that all complete late.
+constexpr size_t max_read_objects_per_device = 128;
 
 bool acknowledges_copies(rpc::Method method) {
   return method == put_objects_method || method == probe_objects_method ||
@@ -36,13 +41,14 @@ Status check_space_for_repair(const LocalStore& store, const meta::Membership& m
 
 StoreService::StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                            PartitionAdmission& admission, DurableOffsetPublisher& offsets,
-                           bool has_excluded_device)
+                           const StoreNodeOptions& options)
     : context_(context),
       store_(store),
       placement_(placement),
       admission_(admission),
       offsets_(offsets),
-      has_excluded_device_(has_excluded_device) {}
+      has_excluded_device_(options.has_excluded_device),
+      read_window_(max_read_objects_per_device * options.local_store.directories.size()) {}
 
 void StoreService::register_handlers(rpc::RpcServer& server) {
   register_handler(server, put_objects_method, std::bind_front(&StoreService::put_objects, this));
@@ -82,7 +88,12 @@ Task<Result<BufferChain>> StoreService::handle_request(rpc::Method method,
   }
   store_.get_device_scheduler().record_request(request.header.priority);
   placement_.observe_version(request.header.table_version);
-  Result<BufferChain> payload = co_await handler(request);
+  Task<Result<BufferChain>> handling = handler(request);
+  const bool is_client_read = is_read_method(method) && request.header.priority == Priority::client;
+  Task<Result<BufferChain>> task =
+      is_client_read ? track_read(std::move(handling), request.payload.size() / sizeof(Hash))
+                     : std::move(handling);
+  Result<BufferChain> payload = co_await task;
   admission_.observe_store();
   const bool is_acknowledgement = payload.ok() && acknowledges_copies(method);
   const bool has_offset = is_acknowledgement && (request.header.flags & accepts_offset_flag) != 0;
@@ -105,7 +116,24 @@ Task<Result<BufferChain>> StoreService::handle_request(rpc::Method method,
   if ((request.header.flags & accepts_seal_token_flag) != 0)
     header.seal_token = get_value(context_.seal_tokens.get_own_token());
   if (has_excluded_device_) header.flags |= excluded_device_flag;
+  if (!pending_reads_.empty() &&
+      context_.runtime.get_monotonic_time() < oldest_read_end_time_ + read_progress_lifetime) {
+    header.flags |= read_queue_advances_flag;
+  }
   co_return encode_store_message(header, std::move(payload).value_or(BufferChain()));
+}
+
+// Only the oldest read shows progress, since the later ones may be for another device.
+Task<Result<BufferChain>> StoreService::track_read(Task<Result<BufferChain>> read,
+                                                   size_t object_count) {
+  const auto position = pending_reads_.emplace(pending_reads_.end());
+  const absl::Cleanup remove_read = [&] { pending_reads_.erase(position); };
+  std::optional<Semaphore::Permit> permit = read_window_.try_acquire(object_count);
+  if (!permit) permit = co_await read_window_.acquire(object_count);
+  Result<BufferChain> payload = co_await read;
+  if (position == pending_reads_.begin())
+    oldest_read_end_time_ = context_.runtime.get_monotonic_time();
+  co_return payload;
 }
 
 Task<Result<BufferChain>> StoreService::put_objects(Request& request) {

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <list>
 #include <set>
+#include <variant>
 
 #include "rpc/rpc_server.h"
 #include "store/protocol/store_protocol.h"
@@ -30,7 +32,7 @@ class StoreService {
 
   StoreService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                PartitionAdmission& admission, DurableOffsetPublisher& offsets,
-               bool has_excluded_device);
+               const StoreNodeOptions& options);
 
   void register_handlers(rpc::RpcServer& server);
   void register_handler(rpc::RpcServer& server, rpc::Method method, PayloadHandler handler);
@@ -56,6 +58,8 @@ class StoreService {
 
   Task<Result<BufferChain>> handle_request(rpc::Method method, const PayloadHandler& handler,
                                            rpc::RpcRequest rpc_request);
+  // Runs the handler of a client's read of about object_count objects, in the order of arrival.
+  Task<Result<BufferChain>> track_read(Task<Result<BufferChain>> read, size_t object_count);
   Task<Result<BufferChain>> put_objects(Request& request);
   Task<Result<BufferChain>> probe_objects(Request& request);
   Task<Result<BufferChain>> get_objects(Request& request);
@@ -72,6 +76,9 @@ class StoreService {
   DurableOffsetPublisher& offsets_;
   const bool has_excluded_device_;
   uint64_t requested_object_count_ = 0;
+  std::list<std::monostate> pending_reads_;  // Oldest first.
+  Semaphore read_window_;                    // In objects.
+  MonotonicTime oldest_read_end_time_ = MonotonicTime::min();
   WriteNumber last_write_number_ = 0;
   std::vector<LastWrite> last_writes_ = std::vector<LastWrite>(partition_count);
   std::set<WriteNumber> active_write_numbers_;

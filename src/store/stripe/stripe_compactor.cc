@@ -35,6 +35,15 @@ bool has_space_for_batches(const PlacementView& placement, const StorePeers& pee
          peers.get_headroom_bytes().value_or(0) >= min_headroom_for_batches;
 }
 
+// A batch frees nothing until all its copies are stored. So the batches of all collectors together
+// must fit the free space, also before any node is full.
+size_t get_batch_survivor_count(const StorePeers& peers) {
+  if (!is_rule_enforced("stripe.batches_fit_free_space")) return batch_survivor_count;
+  const uint64_t headroom_bytes = std::min(
+      peers.get_headroom_bytes().value_or(min_headroom_for_batches), min_headroom_for_batches);
+  return batch_survivor_count * headroom_bytes / min_headroom_for_batches;
+}
+
 // True if the nodes that clients need for their writes would each keep compute_narrowing_floor
 // after byte_count more. It judges by the nodes that have responded recently.
 bool has_space_for_narrowing(const PlacementView& placement, StorePeers& peers,
@@ -251,10 +260,11 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
   const Semaphore::Permit slot =
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
   // The copies then take space that has just been freed.
-  if (is_full || copy_batch_.survivors.size() + survivors.size() >= batch_survivor_count)
+  const size_t survivor_count = get_batch_survivor_count(peers_);
+  if (is_full || copy_batch_.survivors.size() + survivors.size() >= survivor_count)
     co_await finish_batch(std::exchange(dead_batch_, {}));
   add_to_batch(copy_batch_, victim, manifest, std::move(survivors));
-  if (is_full || copy_batch_.survivors.size() >= batch_survivor_count ||
+  if (is_full || copy_batch_.survivors.size() >= survivor_count ||
       copy_batch_.block_count >= max_batch_block_count) {
     co_await finish_batch(std::exchange(copy_batch_, {}));
   }
