@@ -25,6 +25,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `log.restart_seals_segments` | `log`: `RestartSealsSegments` | [log](decisions/log.md) |
 | Only a request that was sent after a read arrived confirms it. | `log.confirmation_needs_later_request` | `log`: `AcceptedBatchConfirmsNoLaterRead` | [confirming reads](decisions/confirming-reads.md) |
 | A store response confirms no read once its node has sealed the stream. | `log.seal_replaces_token` | `log`: `StoreResponsesConfirmNothingAfterARecovery` | [confirming reads](decisions/confirming-reads.md) |
+| A queue at a working member is no failure. | `log.append_waits_in_advancing_queue` | `log`: `BurstIsWrittenOnceAndIsNoFailureOfTheWriter` | [slow devices](bugs/slow-devices-stop-streams.md) |
 | Absence counts only from a node that cannot have forgotten. | `log.absence_needs_start_count` | `log`: `InfersNoAbsenceFromRestartedNode` | [log](decisions/log.md) |
 | | `log.record_loss` | `log`: `RecordsLoss` | [log](decisions/log.md) |
 | | `log.later_frame_proves_damage` | `log`: `TreatsBadFrameBeforeValidOneAsDamage` | [log](decisions/log.md) |

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <list>
 
 #include "meta/cluster/node_context.h"
@@ -34,8 +36,9 @@ class AppendCalls {
                   const SentAppend& append);
   // Returns MonotonicTime::max() if no append is pending.
   MonotonicTime get_next_deadline() const;
-  // Responds with kDeadlineExceeded to the appends whose deadline has passed.
-  void expire_calls(MonotonicTime now);
+  // Responds with kDeadlineExceeded to the appends whose deadline has passed, except those for
+  // which is_queued holds. They get a new deadline.
+  void expire_calls(MonotonicTime now, absl::FunctionRef<bool(const SentAppend&)> is_queued);
   void abandon_calls();
 
  private:
@@ -46,11 +49,12 @@ class AppendCalls {
     AppendCalls& owner;
     std::list<Call>::iterator position;
     SentAppend append;
+    MonotonicTime deadline;
   };
 
   const Duration timeout_;
   const ResponseHandler handle_response_;
-  std::list<Call> pending_calls_;  // In the order of sending.
+  std::list<Call> pending_calls_;  // In the order of their deadlines.
   std::list<Call> free_calls_;
 };
 

@@ -174,6 +174,28 @@ Duration BatchReplicator::get_stall_duration() const {
          (is_idle() ? renewal_time_ : std::min(renewal_time_, progress_time_));
 }
 
+Duration BatchReplicator::get_failure_duration() const {
+  size_t expected_count = 0, queued_count = 0;
+  for (size_t index = 0; !window_.empty() && index < members_.size(); ++index) {
+    const Copy& copy = window_.front().copies[index];
+    const bool is_queued =
+        copy.state == CopyState::pending && is_queued_at_member(index, copy.send_time);
+    queued_count += is_queued ? 1 : 0;
+    expected_count += is_queued || copy.state == CopyState::durable ? 1 : 0;
+  }
+  if (queued_count == 0 || expected_count < get_required_copy_count(0)) return get_stall_duration();
+  return context_.runtime.get_monotonic_time() - renewal_time_;
+}
+
+// A member receives requests in order, and accepts none while its device is stalled.
+bool BatchReplicator::is_queued_at_member(size_t member_index, MonotonicTime send_time) const {
+  const MonotonicTime renewal_time = members_[member_index].renewal_time;
+  const Duration max_age = options_.member_failure_timeout + lease_period_;
+  return renewal_time > send_time &&
+         context_.runtime.get_monotonic_time() < renewal_time + max_age &&
+         is_rule_enforced("log.append_waits_in_advancing_queue");
+}
+
 bool BatchReplicator::awaits_second_domain() const {
   return !window_.empty() && window_.front().count_durable_copies() >= write_quorum &&
          !survives_domain_loss(window_.front());
@@ -211,7 +233,9 @@ Task<> BatchReplicator::run_sender() {
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (ticks_.is_periodic() && tick_task_.empty()) tick_task_.spawn(run_ticks());
     admit_batches(now);
-    appends_.expire_calls(now);
+    appends_.expire_calls(now, [this](const SentAppend& append) {
+      return is_queued_at_member(append.member_index, append.stamp.send_time);
+    });
     mark_timed_out_members(now);
     has_unhandled_failure_ = false;
     send_missing_copies(now);

@@ -54,6 +54,9 @@ class BatchReplicator {
   Duration get_quorum_latency() const;
   Duration get_smoothed_latency() const { return smoothed_latency_; }
   Duration get_stall_duration() const;
+  // Likewise, but a wait in the queues of working members does not count. No other writer's batches
+  // would leave those sooner.
+  Duration get_failure_duration() const;
   // True if the oldest batch lacks only its copy outside the dominant failure domain.
   bool awaits_second_domain() const;
   // True while a batch that became durable after health::second_domain_timeout is unfolded.
@@ -93,6 +96,9 @@ class BatchReplicator {
   bool can_admit_batch() const;
   void admit_batches(MonotonicTime now);
   bool should_code_newest_batch() const;
+  // True if the member has received the request of send_time, and has shown recently that its
+  // device completes writes.
+  bool is_queued_at_member(size_t member_index, MonotonicTime send_time) const;
   void mark_timed_out_members(MonotonicTime now);
   void send_missing_copies(MonotonicTime now);
   // Sends to candidates, in order, until required_count copies are durable or pending.

@@ -86,8 +86,11 @@ bool FrameWriter::is_full() const {
 }
 
 bool FrameWriter::is_stalled() const {
-  return commit_start_time_ &&
-         runtime_.get_monotonic_time() - *commit_start_time_ > options_.device_stall_timeout;
+  if (!commit_start_time_) return false;
+  const Duration transfer_time =
+      Duration(1s) * queue_.front().body_size / options_.min_device_bytes_per_second;
+  return runtime_.get_monotonic_time() - *commit_start_time_ >
+         options_.device_stall_timeout + transfer_time;
 }
 
 Task<> FrameWriter::run_commit_loop() {

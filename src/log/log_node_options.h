@@ -30,8 +30,10 @@ struct LogNodeOptions {
   uint64_t max_frame_size = 2 * mebibyte;
   // Bounds the batches that wait for the device.
   uint64_t max_queued_bytes = 256 * mebibyte;
-  // Appends are refused while a device write has been pending for this long.
+  // Appends are refused while a device write has been pending for this long, plus the time that its
+  // bytes take at the lowest rate of a device that counts as working.
   Duration device_stall_timeout = 1s;
+  uint64_t min_device_bytes_per_second = 512 * kibibyte;
   // The period of publishing the high-water mark and of looking up inactive streams in etcd.
   Duration maintenance_interval = 2s;
   // Files are deleted once they have not been needed for this long.

@@ -54,6 +54,7 @@ class StreamWriter {
   // How long the writer has been without a renewal of its lease or, with batches outstanding,
   // without an advance of the durable batch number.
   Duration get_stall_duration() const { return replicator_->get_stall_duration(); }
+  Duration get_failure_duration() const { return replicator_->get_failure_duration(); }
   bool awaits_second_domain() const { return replicator_->awaits_second_domain(); }
   bool has_single_domain_batches() const { return replicator_->has_single_domain_batches(); }
   // True if unfolded entries are in a segment that has lost a member; a fold restores redundancy.

@@ -463,7 +463,7 @@ ProbeResponse DiskServer::handle_probe(const ProbeRequest& request) {
   if (stream == nullptr || !stream->get_state().writes_stream(StreamId{request.stream_id()}))
     return response;
   response.set_is_stream_alive(true);
-  response.set_stall_ns(stream->get_state().writer->get_stall_duration().count());
+  response.set_stall_ns(stream->get_state().writer->get_failure_duration().count());
   response.set_lacks_etcd(context_.meta.lacks_etcd());
   // A disk that was never attached here was just moved here, and its client is on the way.
   const std::shared_ptr<OwnedDisk> disk = stream->find_disk(DiskId{request.disk_id()});
