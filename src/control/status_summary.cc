@@ -223,6 +223,11 @@ class StatusBuilder {
       add_reason(Health::partly_unavailable,
                  "{} of {} store nodes are full, so writes fail or wait", full_node_count_,
                  full_node_count_ + non_full_node_count_);
+    } else if (full_node_count_ > 0 &&
+               non_full_node_count_ - 2 < std::max(write_quorum, full_node_count_)) {
+      add_reason(Health::degraded,
+                 "{} of {} store nodes are full, so losing two others would stop writes",
+                 full_node_count_, full_node_count_ + non_full_node_count_);
     }
     if (store.unreadable_partition_count > 0) {
       add_reason(Health::partly_unavailable,
@@ -279,18 +284,21 @@ class StatusBuilder {
     if (observation_.store.ok()) {
       partitions |= gc::find_unchecked_losses(observation_.store->ledger, *record);
     }
-    if (get_value(observation_.lost_block_revision) >
-        record->last_summary().requests().check_revision()) {
-      partitions.set();
-    }
+    const bool has_found_loss = get_value(observation_.lost_block_revision) >
+                                record->last_summary().requests().check_revision();
+    if (has_found_loss) partitions.set();
     if (!record->damage().disks().empty()) {
       add_reason(Health::degraded, "{}", gc::describe_damage(record->damage()));
     } else if (const size_t count = partitions.count(); count > 0) {
-      // This release runs no check before the last node is upgraded, and that upgrade waits for the
-      // health ok. The check restores no copy, so it has no effect on how many nodes may be lost.
-      const bool awaits_upgrade = std::ranges::any_of(
-          observation_.nodes, [](const auto& node) { return meta::blocks_upgrade(node.second); });
-      add_reason(awaits_upgrade ? Health::ok : Health::degraded,
+      // No check runs before cluster version 3, and the upgrade of the next node waits for the
+      // health ok. So the losses that upgraded nodes report as a precaution do not degrade it.
+      const bool awaits_upgrade = std::ranges::any_of(observation_.nodes, [](const auto& node) {
+        return !node.second.is_removed() &&
+               node.second.supported_version() < get_value(meta::ClusterVersion::v3);
+      });
+      const bool is_real =
+          has_found_loss || !observation_.store.ok() || observation_.store->suspects_real_loss;
+      add_reason(awaits_upgrade && !is_real ? Health::ok : Health::degraded,
                  "objects of {} partitions may be lost, and await a check of references{}", count,
                  awaits_upgrade ? ", which follows the upgrade of the remaining nodes" : "");
     }

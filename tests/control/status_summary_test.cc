@@ -115,6 +115,36 @@ TEST(StatusSummaryTest, ExplainsEveryDepartureFromOk) {
   }
 }
 
+TEST(StatusSummaryTest, IsOkOnlyIfWritesFindSpaceWithoutAnyTwoNodes) {
+  for (uint32_t node_count = 5; node_count <= 12; ++node_count) {
+    for (uint32_t full_count = 0; full_count + 2 <= node_count; ++full_count) {
+      ClusterObservation observation = observe_healthy_cluster(node_count);
+      for (uint32_t number = 1; number <= full_count; ++number)
+        observation.store->nodes[NodeId{number}].report.set_is_full(true);
+      const bool is_ok = summarize_cluster(observation).health() == "ok";
+      for (const uint32_t number : {node_count - 1, node_count})
+        observation.reports.erase(NodeId{number});
+      EXPECT_EQ(is_ok, summarize_cluster(observation).health() == "degraded")
+          << "node_count=" << node_count << " full_count=" << full_count;
+    }
+  }
+}
+
+TEST(StatusSummaryTest, SuspectedLossDegradesTheHealthDuringAnUpgrade) {
+  ClusterObservation observation = observe_healthy_cluster(6);
+  observation.store->ledger.partitions[7].suspect_version = store::TableVersion{3};
+  observation.nodes[NodeId{6}].set_supported_version(3);
+  EXPECT_EQ(summarize_cluster(observation).health(), "degraded");
+
+  observation.nodes[NodeId{6}].set_supported_version(2);
+  observation.store->suspects_real_loss = true;
+  EXPECT_EQ(summarize_cluster(observation).health(), "degraded");
+
+  observation.store->suspects_real_loss = false;
+  observation.lost_block_revision = meta::Revision{9};
+  EXPECT_EQ(summarize_cluster(observation).health(), "degraded");
+}
+
 TEST(StatusSummaryTest, PendingReferenceCheckDoesNotBlockARollingUpgrade) {
   ClusterObservation observation = observe_healthy_cluster(6);
   observation.store->ledger.partitions[7].suspect_version = store::TableVersion{3};

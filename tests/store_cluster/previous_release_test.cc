@@ -84,5 +84,27 @@ TEST(PreviousReleaseTest, RestartThatItReportsMakesThePeersCopyWholePartitions) 
   EXPECT_OK(cluster.check_repair(cluster.objects));
 }
 
+// All three owners of every partition restart at once, before the ledger exists.
+TEST(PreviousReleaseTest, OnlyLossesThatAreNoPrecautionAreSuspectedAsReal) {
+  for (const bool is_wiped : {false, true}) {
+    StoreCluster cluster({.store_node_count = 3,
+                          .cluster_version = meta::ClusterVersion::v2,
+                          .confirms_empty_directories = true});
+    ASSERT_OK(cluster.put(cluster.create_objects(20)));
+    for (const NodeId id : cluster.get_store_ids()) cluster.get_store_host(id).kill();
+    for (const NodeId id : cluster.get_store_ids()) {
+      const std::string key = get_published_offset_key({id});
+      auto record = meta::parse_versioned<WriteMarkRecord>(cluster.get_etcd().get_store().get(key));
+      record->value.clear_process_id();
+      cluster.get_etcd().put(key, record->value.SerializeAsString());
+      ASSERT_OK(is_wiped ? cluster.wipe_and_restart_node(id) : cluster.restart_node(id));
+    }
+    cluster.run_for(30s);
+    const StoreStatus status = cluster.read_status();
+    EXPECT_NE(status.ledger.get_partition(0).suspect_version, TableVersion{});
+    EXPECT_EQ(status.suspects_real_loss, is_wiped);
+  }
+}
+
 }  // namespace
 }  // namespace varve::store

@@ -121,4 +121,30 @@ RedundancyLedger import_ledger(const PartitionTable& table, const ClusterHolding
   return ledger;
 }
 
+bool are_suspicions_precautionary(const PartitionTable& table, const RedundancyLedger& ledger,
+                                  const ClusterHoldings& holdings) {
+  const auto find_upgraded_node = [&](NodeId id) {
+    const auto node = holdings.find(id);
+    return node != holdings.end() && node->second.is_last_loss_precautionary ? &node->second
+                                                                             : nullptr;
+  };
+  for (const auto& [index, partition_ledger] : ledger.partitions) {
+    if (partition_ledger.suspect_version == TableVersion{}) continue;
+    // The report covers the partitions that the node held then, of which it is still a witness.
+    const auto is_intact_witness = [&, partition = index](NodeId id) {
+      const NodeHoldings* const node = find_upgraded_node(id);
+      return node != nullptr && node->partitions.contains(partition) &&
+             node->partitions.at(partition).loss_version != TableVersion{};
+    };
+    if (std::ranges::none_of(table.entries[index].owners, is_intact_witness)) return false;
+  }
+  for (auto [index, group_ledger] : ledger.groups) {
+    if (group_ledger.suspect_version == TableVersion{}) continue;
+    for (Debt& debt : group_ledger.debts)
+      debt.has_lost_data &= find_upgraded_node(debt.node_id) == nullptr;
+    if (has_lost_more_than_parity(table.groups.at(index).code, group_ledger)) return false;
+  }
+  return true;
+}
+
 }  // namespace varve::store

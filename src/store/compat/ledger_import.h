@@ -10,4 +10,9 @@ namespace varve::store {
 // groups, so the result assumes the worst wherever a repair is incomplete. It is pure computation.
 RedundancyLedger import_ledger(const PartitionTable& table, const ClusterHoldings& holdings);
 
+// The first start after cluster version 2 reports a loss as a precaution. Returns true if ledger
+// would suspect no partition or stripe group without those reports.
+bool are_suspicions_precautionary(const PartitionTable& table, const RedundancyLedger& ledger,
+                                  const ClusterHoldings& holdings);
+
 }  // namespace varve::store

@@ -7,6 +7,7 @@
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
+#include "store/compat/ledger_import.h"
 #include "store/controller/ledger_access.h"
 #include "store/controller/table_update.h"
 #include "store/controller/vacated_members.h"
@@ -256,6 +257,7 @@ Task<Result<StoreStatus>> get_store_status(meta::NodeContext context, Duration t
   VARVE_CO_ASSIGN_OR_RETURN(RedundancyLedger ledger,
                             load_ledger(snapshot.entries[1], table, holdings));
   StoreStatus status = compute_store_status(table, std::move(ledger), holdings, std::move(nodes));
+  status.suspects_real_loss = !are_suspicions_precautionary(table, status.ledger, holdings);
   // A report is ahead of etcd, by which a drained node is judged once it has stopped.
   for (auto& [id, node] : status.nodes) {
     if (!node.is_drained) continue;

@@ -23,6 +23,7 @@ Result<NodeHoldings> NodeHoldings::parse(const InventoryRecord& record,
                                          const StripeReport& stripes) {
   NodeHoldings holdings{.has_excluded_device = record.has_excluded_device(),
                         .has_returned_device = record.has_returned_device(),
+                        .is_last_loss_precautionary = record.is_last_loss_precautionary(),
                         .stripe_table_version = TableVersion{stripes.table_version()}};
   VARVE_ASSIGN_OR_RETURN(holdings.partitions, parse_inventory(record));
   for (const LossRecord& loss_record : record.losses()) {

@@ -27,6 +27,7 @@ struct NodeHoldings {
   std::vector<ReportedLoss> losses;
   bool has_excluded_device = false;
   bool has_returned_device = false;
+  bool is_last_loss_precautionary = false;
   // See StripeReport.
   TableVersion stripe_table_version{};
   GroupSet incomplete_groups, narrowing_groups, moving_groups, awaiting_groups, undecodable_groups;

@@ -55,6 +55,8 @@ struct StoreStatus {
   std::set<NodeId> returned_device_node_ids;  // See InventoryRecord.has_returned_device.
   // Includes the losses and removals that the controller has yet to record.
   RedundancyLedger ledger;
+  // ledger would suspect a loss of objects also without the precautionary losses of upgraded nodes.
+  bool suspects_real_loss = false;
   // One line for each condition that repair is waiting for.
   std::vector<std::string> blocking_conditions;
   std::map<NodeId, StoreNodeStatus> nodes;  // The table's members.

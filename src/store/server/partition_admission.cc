@@ -28,6 +28,7 @@ PartitionAdmission::PartitionAdmission(meta::NodeContext context, LocalStore& st
 Status PartitionAdmission::load_record(const InventoryRecord& record) {
   VARVE_ASSIGN_OR_RETURN(NodeHoldings holdings, NodeHoldings::parse(record, {}));
   losses_ = std::move(holdings.losses);
+  is_last_loss_precautionary_ = holdings.is_last_loss_precautionary;
   inventory_ = std::move(holdings.partitions);
   // The first start after the previous release reports a loss, which includes any restart.
   for (auto& [partition, inventory_entry] : inventory_) inventory_entry.restart_version = {};
@@ -38,6 +39,7 @@ Status PartitionAdmission::load_record(const InventoryRecord& record) {
 
 void PartitionAdmission::report_startup_finding(const StartupFinding& finding) {
   if (finding.loss_cause) report_unknown_losses(*finding.loss_cause);
+  is_last_loss_precautionary_ |= finding.is_loss_precautionary;
   has_total_loss_ =
       finding.loss_cause && !inventory_.empty() && store_.get_usage().object_count == 0;
   observe_store();
@@ -76,6 +78,7 @@ InventoryRecord PartitionAdmission::create_record(const PartitionInventory& inve
   record.set_has_failed_device(has_failed_device_);
   record.set_has_excluded_device(options_.has_excluded_device);
   record.set_has_returned_device(has_returned_device_);
+  record.set_is_last_loss_precautionary(is_last_loss_precautionary_);
   for (const ReportedLoss& loss : losses_) *record.add_losses() = serialize_loss(loss);
   record.set_has_pending_stripes(had_pending_stripes_);
   serialize_inventory(inventory, record);
@@ -181,6 +184,7 @@ void PartitionAdmission::report_losses(const LossReport& report) {
   spdlog::warn("store has damaged copies: node_id={} count={}", context_.node_id,
                report.hashes.size());
   damaged_copy_count_ += report.hashes.size();
+  is_last_loss_precautionary_ = false;
   for (const Hash& hash : report.hashes) {
     if (is_fragment_key(hash)) {
       damaged_groups_.set(decode_fragment_key(hash).stripe_id.group_index);
@@ -200,6 +204,7 @@ std::vector<Hash> PartitionAdmission::get_damaged_hashes(size_t count) const {
 
 void PartitionAdmission::report_unknown_losses(std::string_view cause) {
   spdlog::warn("store may have lost data, since {}: node_id={}", cause, context_.node_id);
+  is_last_loss_precautionary_ = false;
   damaged_partitions_.set();
   damaged_groups_.set();
   signal_.request_publication();

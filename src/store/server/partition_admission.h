@@ -121,6 +121,7 @@ class PartitionAdmission {
   bool had_pending_stripes_ = false;  // In the last record that was sent.
   bool has_failed_device_ = false;
   bool has_returned_device_ = false;
+  bool is_last_loss_precautionary_ = false;
   bool is_adoption_finished_ = false;
   TaskGroup tasks_;
 };

@@ -72,9 +72,6 @@ std::optional<std::string> find_loss_cause(const LocalStore& store, const WriteM
     return "it is behind its durable offset in etcd";
   }
   if (lacks_token) return "its pack list is not the one that it last published";
-  if (record.process_id() == 0 && is_rule_enforced("store.upgrade_counts_as_loss")) {
-    return "the previous release recorded too little to rule out a rollback";
-  }
   return std::nullopt;
 }
 
@@ -99,6 +96,12 @@ Task<Result<StartupFinding>> check_store_at_startup(meta::MetaStore& meta, Shard
   const PackListToken token{previous.pack_list_token()};
   const bool lacks_token = token != PackListToken{} && !store.has_pack_list_token(token);
   finding.loss_cause = find_loss_cause(store, previous, required.write_mark, lacks_token);
+  if (!finding.loss_cause && !has_recorded_offsets &&
+      is_rule_enforced("store.upgrade_counts_as_loss") &&
+      is_rule_enforced("store.restart_detects_loss")) {
+    finding.loss_cause = "the previous release recorded too little to rule out a rollback";
+    finding.is_loss_precautionary = true;
+  }
   if (!finding.loss_cause && has_recorded_offsets) {
     co_await store.check_recent_packs(PackId{previous.first_pack_id()});
   }

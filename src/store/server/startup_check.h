@@ -12,6 +12,8 @@ namespace varve::store {
 struct StartupFinding {
   // Set if the store may lack any of its objects and fragments. It completes "since ...".
   std::optional<std::string> loss_cause;
+  // Nothing shows a loss, but the previous release has recorded too little to rule one out.
+  bool is_loss_precautionary = false;
   // How much of the previous process's work the store has. Empty if it has lost any of that, or of
   // what an earlier start had found.
   std::optional<DurableOffset> recovered_offset;
