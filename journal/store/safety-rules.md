@@ -18,6 +18,10 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `store.loss_outlives_process` | `store`: `ReportsALossAfterEachRestartUntilItIsConfirmed` | [simulator](../testing/decisions/simulator.md) |
 | | `store.release_follows_loss_report` | `store_cluster`: `FallbackNodeReportsDamageThatItsHandoffFinds` | [simulator](../testing/decisions/simulator.md) |
 | | `store.save_loss_before_publishing` | `store_cluster`: `RestartDoesNotReviveAPublishedLoss` | [simulator](../testing/decisions/simulator.md) |
+| | `store.lost_directory_fails_device` | `store`: `DirectoryWithoutFilesFailsTheDeviceOnceAScrubHasFoundIt` | [lost directory](bugs/lost-directory-stays-healthy.md) |
+| A purge frees stripes on devices that other files have filled. | `store.stripes_borrow_reserve_file` | `store_cluster`: `StripesAreCompactedOnDevicesThatOtherFilesHaveFilled` | [filled devices](bugs/stripes-stay-on-filled-devices.md) |
+| An overload of reads ends with its cause. | `store.overload_is_not_hedged` | `store_cluster`: `ThroughputLevelsOffAndTheQueuesDrain` | [read overload](bugs/read-overload-never-ends.md) |
+| | `store.read_waits_in_advancing_queue` | `store_cluster`: `ReadWaitsBehindTheReadsOfOtherClients` | [read overload](bugs/read-overload-never-ends.md) |
 | A root refers to no copy beyond an offset that etcd has, and a starting node compares itself with those. | `store.root_follows_recorded_offsets` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired`; `disk`: `NodeReportsTheRollbackOfAFoldOrACreation` | [durable-offsets](decisions/durable-offsets.md) |
 | | `store.start_compares_recorded_offsets` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired` | [durable-offsets](decisions/durable-offsets.md) |
 | | `store.recorded_offsets_are_merged` | `store_cluster`: `SmallFoldOfTheNextProcessKeepsTheRecordedOffsets` | [durable-offsets](decisions/durable-offsets.md) |

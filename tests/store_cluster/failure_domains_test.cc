@@ -90,6 +90,40 @@ TEST(StoreFailureDomainsTest, PutWaitsForAnUnresponsiveDomainOnlyUntilTheTimeout
   EXPECT_OK(cluster.read_and_compare(objects));
 }
 
+// Ten nodes in five failure domains store blocks. Returns how many sets of lost_count domains have
+// some blocks that the others cannot serve.
+size_t count_fatal_domain_sets(BlockLayout layout, int lost_count) {
+  constexpr uint32_t domain_count = 5;
+  StoreCluster cluster({.store_node_count = 2 * domain_count, .layout = layout});
+  for (const NodeId id : cluster.get_store_ids()) {
+    cluster.get_store_node(id).update_record([=](meta::NodeRecord& record) {
+      record.set_failure_domain(std::to_string(get_value(id) % domain_count));
+    });
+  }
+  cluster.run_for(10s);
+  EXPECT_OK(cluster.wait_until_repaired());
+  const StoreCluster::Objects objects = cluster.create_objects(300);
+  EXPECT_OK(cluster.put(objects));
+  size_t fatal_count = 0;
+  for (uint32_t domains = 0; domains < 1U << domain_count; ++domains) {
+    if (std::popcount(domains) != lost_count) continue;
+    std::vector<NodeId> ids = cluster.get_store_ids();
+    std::erase_if(ids,
+                  [&](NodeId id) { return (domains >> get_value(id) % domain_count & 1) == 0; });
+    for (const NodeId id : ids) cluster.get_store_host(id).kill();
+    fatal_count += cluster.read_and_compare(objects).ok() ? 0 : 1;
+    for (const NodeId id : ids) EXPECT_OK(cluster.restart_node(id));
+    EXPECT_OK(cluster.wait_until_repaired());
+  }
+  return fatal_count;
+}
+
+TEST(StoreFailureDomainsTest, CopiesSurviveAnyTwoOfFiveDomainsAndStripesOnlyOne) {
+  EXPECT_EQ(count_fatal_domain_sets(BlockLayout::replicas, 2), 0);
+  EXPECT_EQ(count_fatal_domain_sets(BlockLayout::stripes, 1), 0);
+  EXPECT_GT(count_fatal_domain_sets(BlockLayout::stripes, 2), 0);
+}
+
 // domains has one character for each node, from id 1. Nodes 1 to 4 are the members of a 2+2 group.
 PartitionTable create_table(std::string_view domains) {
   PartitionTable table;
