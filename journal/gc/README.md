@@ -26,10 +26,15 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [An erasure keeps the expired blocks that a disk's layers shadow](bugs/erasure-keeps-shadowed-blocks.md) | 2027-01-10 | open |
+| [The compaction of stripes could take all reserves before any node was full](bugs/batches-exceed-free-space.md) | 2027-01-10 | fixed |
 | [Collection without a member filled the cluster with copies of duplicates](bugs/collection-copies-duplicates.md) | 2027-01-09 | fixed |
 | [Frequent faults can fill a cluster with garbage](bugs/collection-needs-every-member.md) | 2027-01-09 | fixed |
 | [A collection cycle failed the commands that awaited a slow fold](bugs/cycle-fails-slow-fold.md) | 2027-01-09 | fixed |
 | [Writes got `ENOSPC` seconds before collection freed space](bugs/enospc-before-collection.md) | 2027-01-10 | fixed |
+| [An erasure skipped the files of a role that a node had dropped](bugs/erasure-skips-dropped-roles.md) | 2027-01-10 | fixed |
+| [An erasure skipped a former log on a later device](bugs/erasure-skips-former-log.md) | 2027-01-10 | fixed |
+| [An erasure succeeded although a node had restarted without a device](bugs/erasure-spans-a-start.md) | 2027-01-10 | fixed |
 | [Interrupted mark tasks ran last](bugs/interrupted-mark-tasks-ran-last.md) | 2027-01-09 | fixed |
 | [One missing page suspends collection until a purge](bugs/missing-page-stops-collection.md) | 2027-01-09 | fixed |
 | [A drain never ended with stripes and `gc_interval = "0"`](bugs/narrowing-waits-for-manual-collection.md) | 2027-01-09 | fixed |

@@ -37,8 +37,11 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `store.deleted_is_absent` | `store`: `TreatsObjectsMarkedDeletedAsAbsent` | [store-packs-and-index](../store/decisions/store-packs-and-index.md) |
 | A fragment with a hole never counts as present. | `store.hole_follows_saved_deletion` | `store`: `SavesADeletionBeforePunchingItsHole` | [compaction](../store/decisions/compaction.md) |
 | | `store.recovery_excludes_holes` | `store`: `FindsHolesInAPackWhoseSavedStateIsLost` | [compaction](../store/decisions/compaction.md) |
+| | `store.hole_follows_new_token` | `store`: `NoHoleCountsAsAFragmentAfterAnyRollbackOfAnyDirectories` | [revived holes](../store/bugs/rollback-revives-holes.md) |
 | A pack is deleted only after its survivors are durable. | `store.delete_pack_after_copies_are_durable` | `store`: `DeletesAPackOnlyAfterItsSurvivorsAreDurable` | [store-packs-and-index](../store/decisions/store-packs-and-index.md) |
 | A disk whose missing pages are skipped keeps the blocks of all its layers. | `gc.damaged_disk_keeps_all_layers` | `gc`: `CheckpointKeepsTheBlocksOfAMissingChunk` | [missing-page](bugs/missing-page-stops-collection.md) |
 | A write does not fail for space that collection is about to free. | `store.write_awaits_collection` | `sim`: `WritesWaitForCollection` | [enospc-before-collection](bugs/enospc-before-collection.md) |
 | An erasure deletes by exact marks only if it has seen all marks of the cycle. | `gc.exact_marks_cover_whole_cycle` | `gc`: `ErasureThatBeginsDuringACycleDeletesNoLiveObject` | [erasure](decisions/erasure.md) |
+| An erasure succeeds only if no node has started during it. | `gc.erasure_spans_no_start` | `gc`: `IsRepeatedIfANodeStartsAfterTheCycles` | [erasure spans a start](bugs/erasure-spans-a-start.md) |
+| The batches of a compaction fit the free space. | `stripe.batches_fit_free_space` | `store_cluster`: `CompactionOfStripesLeavesTheReserves` | [batches](bugs/batches-exceed-free-space.md) |
 | Faults do not keep a cycle on its old marks. | `gc.disturbed_cycle_has_a_timeout` | `gc`: `RestartsOfACollectorDoNotDelayTheNextCycle` | [stripes-keep-old-marks](bugs/stripes-keep-old-marks.md) |

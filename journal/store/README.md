@@ -56,6 +56,7 @@ Generated by `scripts/index-journal`.
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A draining member hid that stripes depended on one failure domain](bugs/draining-member-hides-domain-dependence.md) | 2027-01-09 | fixed |
 | [A drain beside a down node throttled the writes of an empty cluster](bugs/draining-node-throttles-writes.md) | 2027-01-09 | fixed |
+| [A read of a large write waited for a paused node after its stripe was dropped](bugs/dropped-payload-waits-for-paused-node.md) | 2027-01-10 | fixed |
 | [A third loss was counted as the first, and the health was `ok`](bugs/empty-node-completes-repair.md) | 2027-01-09 | fixed |
 | [A repaired loss after an ended outage stopped expiry](bugs/ended-outage-stops-expiry.md) | 2027-01-09 | fixed |
 | [A node did not start after its two devices had failed in turn](bugs/equal-pack-numbers.md) | 2027-01-09 | fixed |
@@ -63,9 +64,12 @@ Generated by `scripts/index-journal`.
 | [Failed starts used up the pack numbers](bugs/failed-starts-use-up-pack-numbers.md) | 2027-01-09 | fixed |
 | [Small reads of a fragmented write took gigabytes](bugs/fragmented-reads-exhaust-memory.md) | 2027-01-09 | fixed |
 | [A full cluster with three repaired losses stopped expiring](bugs/full-cluster-counts-as-outage.md) | 2027-01-09 | fixed |
+| [A node with one full device could not start after a change of its devices](bugs/full-device-stops-start.md) | 2027-01-10 | fixed |
 | [One full node blocked all narrowing](bugs/full-member-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A cluster stayed full after a lost node had returned](bugs/full-nodes-keep-surplus-copies.md) | 2027-01-09 | fixed |
 | [A full node that returned kept an obsolete fragment for another cycle](bugs/full-owner-keeps-obsolete-stripe.md) | 2027-01-09 | fixed |
+| [During an upgrade, the health was `ok` after a real loss](bugs/health-ok-after-loss-during-upgrade.md) | 2027-01-10 | fixed |
+| [The health was `ok` although the loss of a node would have stopped all writes](bugs/health-ok-beside-full-nodes.md) | 2027-01-10 | fixed |
 | [The health was `ok` while moving stripes depended on one failure domain](bugs/health-ok-during-fragment-handoff.md) | 2027-01-09 | fixed |
 | [The health was `ok` although stripes or objects were short](bugs/health-ok-with-short-stripes.md) | 2027-01-09 | fixed |
 | [The health was `ok` with three store nodes, at etcd's quota, and on a full cluster](bugs/health-ok-without-fault-tolerance.md) | 2027-01-09 | fixed |
@@ -74,6 +78,7 @@ Generated by `scripts/index-journal`.
 | [Bit rot in a pack's last extent passed for a torn write](bugs/last-extent-damage-unreported.md) | 2027-01-09 | fixed |
 | [Locators were dropped while the holders of their stripes were only empty for a while](bugs/locators-dropped-beside-empty-nodes.md) | 2027-01-09 | fixed |
 | [`node remove` gave up last copies once another loss had been repaired](bugs/loss-count-reset.md) | 2027-01-09 | fixed |
+| [A deleted store directory left the health `ok`](bugs/lost-directory-stays-healthy.md) | 2027-01-10 | fixed |
 | [`accept-loss` did not list a disk whose handed-over entries were lost](bugs/lost-handover-is-not-listed.md) | 2027-01-09 | fixed |
 | [The loss of one rack stopped expiry](bugs/lost-rack-counts-as-outage.md) | 2027-01-09 | fixed |
 | [A missing or truncated pack went unreported](bugs/missing-pack-unreported.md) | 2027-01-09 | fixed |
@@ -83,7 +88,11 @@ Generated by `scripts/index-journal`.
 | [The only full node stayed full after a lost node had returned](bugs/only-full-node-keeps-narrow-stripes.md) | 2027-01-09 | fixed |
 | [An outage counted as uptime once its nodes were lost](bugs/outage-ends-at-lost-after.md) | 2027-01-09 | fixed |
 | [A node counted its own pause as slowness of the store nodes](bugs/own-pause-delays-fallback-puts.md) | 2027-01-09 | fixed |
+| [Beside full nodes, every put left partial stripes on the others](bugs/partial-stripes-beside-full-nodes.md) | 2027-01-10 | fixed |
 | [A node counts a partition from the store nodes as their slowness](bugs/partition-delays-fallback-puts.md) | 2027-01-09 | fixed |
+| [Repeated pauses of a node made reads wait for it](bugs/pauses-raise-hedge-delay.md) | 2027-01-10 | fixed |
+| [A client's fragment waited in the device queue of compaction](bugs/put-waits-in-compaction-queue.md) | 2027-01-10 | fixed |
+| [After a short overload, no uncached read completed again](bugs/read-overload-never-ends.md) | 2027-01-10 | fixed |
 | [A third empty directory was accepted after an interrupted start](bugs/refill-guard-misses-interrupted-start.md) | 2027-01-09 | fixed |
 | [`node remove` gives up the last copy of an unfolded large write](bugs/removal-beside-unfolded-large-writes.md) | 2027-01-10 | fixed |
 | [Repair gave a lost node's data to a full node](bugs/repair-chooses-full-node.md) | 2027-01-10 | fixed |
@@ -92,6 +101,7 @@ Generated by `scripts/index-journal`.
 | [A device that filled right after the first puts could not be compacted](bugs/reserve-file-follows-first-puts.md) | 2027-01-10 | fixed |
 | [A restored shard made the next start replay every pack](bugs/restoration-resets-replay-position.md) | 2027-01-10 | fixed |
 | [Fragments that a lost node brought back were not collected](bugs/returned-fragments-stay.md) | 2027-01-09 | fixed |
+| [After the rollback of the first device, holes counted as fragments](bugs/rollback-revives-holes.md) | 2027-01-10 | fixed |
 | [A scrub before the removal of three lost nodes left the health `ok`](bugs/scrub-before-removal-hides-loss.md) | 2027-01-09 | fixed |
 | [A scrub blamed intact parity fragments](bugs/scrub-blames-intact-parity.md) | 2027-01-09 | fixed |
 | [A scrub passed although a pack's file was deleted](bugs/scrub-misses-deleted-pack.md) | 2027-01-09 | fixed |
@@ -101,11 +111,14 @@ Generated by `scripts/index-journal`.
 | [A scrub restores unneeded records after a refill or a crash](bugs/scrub-restores-unneeded-records.md) | 2027-01-10 | fixed |
 | [The wait for a second failure domain had no bound](bugs/second-domain-stops-io.md) | 2027-01-09 | fixed |
 | [The return to a newer directory went unreported](bugs/second-rollback-unreported.md) | 2027-01-09 | fixed |
+| [A file system with two data directories counted twice](bugs/shared-file-system-counts-twice.md) | 2027-01-10 | fixed |
 | [The copy of a skipped disk's entries stayed in one failure domain](bugs/skipped-entries-stay-in-one-domain.md) | 2027-01-09 | fixed |
 | [A read with a stale locator waited 5 s for paused nodes](bugs/stale-locator-waits-for-paused-members.md) | 2027-01-10 | fixed |
 | [Stripes depended on a domain that had all nodes but one](bugs/stripes-depend-on-one-failure-domain.md) | 2027-01-09 | fixed |
 | [With failure domains, collection dropped undecodable stripes that had live blocks](bugs/stripes-dropped-with-failure-domains.md) | 2027-01-09 | fixed |
+| [With stripes, a cluster that other files had filled stayed full after a purge](bugs/stripes-stay-on-filled-devices.md) | 2027-01-10 | fixed |
 | [The health is `ok` after all three holders of an object have lost it](bugs/three-store-rollbacks.md) | 2027-01-09 | fixed |
+| [The guarantees said that five failure domains survive the loss of two, which stripes do not](bugs/two-domains-with-stripes.md) | 2027-01-10 | fixed |
 | [Collection dropped the last fragments of a lost stripe](bugs/undecodable-stripe-dropped.md) | 2027-01-09 | fixed |
 | [A read did not report an unreadable fragment](bugs/unreadable-fragment-unreported.md) | 2027-01-09 | fixed |
 | [One unreadable sector failed every scrub and every start](bugs/unreadable-sector-stops-node.md) | 2027-01-09 | fixed |

@@ -3,6 +3,8 @@
 #include "control/control_methods.h"
 #include "gc/erasure.h"
 #include "gc/gc_requests.h"
+#include "gc/shadowed_blocks.h"
+#include "meta/gc_epoch.h"
 
 namespace varve::control {
 namespace {
@@ -36,7 +38,8 @@ Task<Status> collect_garbage(meta::NodeContext context, uint64_t nonce,
   co_return Status();
 }
 
-Task<Status> erase_garbage(meta::NodeContext context, ControllerLocator find_controller,
+Task<Status> erase_garbage(meta::NodeContext context, history::HistoryContext& history,
+                           ControllerLocator find_controller,
                            std::function<Task<Status>()> run_folds,
                            admin::QueryResponse& response) {
   VARVE_CO_RETURN_IF_ERROR(
@@ -44,8 +47,18 @@ Task<Status> erase_garbage(meta::NodeContext context, ControllerLocator find_con
   const auto run_cycle = [&] {
     return wait_for_cycle(context, /*nonce=*/0, gc::RequestKind::collection, find_controller);
   };
-  VARVE_CO_ASSIGN_OR_RETURN(const uint64_t reclaimed_bytes,
-                            co_await gc::erase_garbage(context, run_cycle, std::move(run_folds)));
+  const auto list_shadowing_disks = [&]() -> Task<Result<std::set<std::string>>> {
+    std::vector<std::string> keys{meta::gc_epoch_key};
+    VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshot,
+                              co_await context.meta.get_current_snapshot(std::move(keys)));
+    VARVE_CO_ASSIGN_OR_RETURN(
+        disk::DiskRoots roots,
+        co_await disk::list_disk_roots(context.meta, history.get_store(), snapshot.revision));
+    co_return co_await gc::list_disks_with_shadowed_blocks(history, std::move(roots));
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const uint64_t reclaimed_bytes,
+      co_await gc::erase_garbage(context, run_cycle, std::move(run_folds), list_shadowing_disks));
   response.set_reclaimed_bytes(reclaimed_bytes);
   co_return Status();
 }

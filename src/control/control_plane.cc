@@ -216,7 +216,7 @@ Task<Status> ControlPlane::handle_unpaged_query(const admin::Query& query,
           context_, query.nonce(), [this] { return find_controller_address(); }, response);
     case admin::Query::kEraseGarbage:
       co_return co_await erase_garbage(
-          context_, [this] { return find_controller_address(); },
+          context_, history_, [this] { return find_controller_address(); },
           [this] { return disks_.call(&disk::DiskAdmin::expire_history); }, response);
     case admin::Query::kScrub:
       co_return co_await scrub_cluster(query.nonce(), *response.mutable_scrub());

@@ -8,15 +8,6 @@ namespace varve::gc {
 
 namespace {
 
-std::string format_disk_names(const std::set<std::string>& names, size_t omitted_count) {
-  constexpr size_t max_listed_count = 10;
-  const size_t count = std::min(names.size(), max_listed_count);
-  const auto end = std::next(names.begin(), static_cast<ptrdiff_t>(count));
-  const std::string text = fmt::format("'{}'", fmt::join(names.begin(), end, "', '"));
-  omitted_count += names.size() - count;
-  return omitted_count == 0 ? text : fmt::format("{} and {} more", text, omitted_count);
-}
-
 // Returns the missing objects below each GcWalk::source.
 std::map<std::string, uint64_t> count_missing_objects(const GcWorkRecord& work,
                                                       const WalkErrors& errors) {
@@ -36,6 +27,15 @@ std::map<std::string, uint64_t> count_missing_objects(const GcWorkRecord& work,
 }
 
 }  // namespace
+
+std::string format_disk_names(const std::set<std::string>& names, size_t omitted_count) {
+  constexpr size_t max_listed_count = 10;
+  const size_t count = std::min(names.size(), max_listed_count);
+  const auto end = std::next(names.begin(), static_cast<ptrdiff_t>(count));
+  const std::string text = fmt::format("'{}'", fmt::join(names.begin(), end, "', '"));
+  omitted_count += names.size() - count;
+  return omitted_count == 0 ? text : fmt::format("{} and {} more", text, omitted_count);
+}
 
 bool has_only_damage(const WalkErrors& errors) {
   return std::ranges::all_of(errors, is_damage, &WalkErrors::value_type::second);

@@ -19,4 +19,7 @@ Status describe_walk_errors(const MarkPlanner& planner, const WalkErrors& errors
 // Returns a sentence that names the disks. Precondition: report has some.
 std::string describe_damage(const GcDamageReport& report);
 
+// Quotes the first few of names, and counts the others together with omitted_count.
+std::string format_disk_names(const std::set<std::string>& names, size_t omitted_count);
+
 }  // namespace varve::gc

@@ -1,14 +1,24 @@
 #include "gc/erasure.h"
 
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
+#include "base/safety_rule.h"
+#include "gc/cycle_record.h"
+#include "gc/damage_report.h"
 #include "gc/erasure_messages.pb.h"
 #include "gc/gc_protocol.h"
 #include "gc/gc_requests.h"
 #include "gc/owner_lookup.h"
+#include "gc/unchecked_losses.h"
 #include "log/log_protocol.h"
+#include "log/stream_redundancy.h"
+#include "meta/cluster/etcd_session.h"
+#include "meta/gc_epoch.h"
 #include "meta/transactions.h"
 #include "runtime/combinators.h"
+#include "store/controller/ledger_access.h"
+#include "store/placement/redundancy.h"
 #include "store/protocol/drop_list.h"
 
 namespace varve::gc {
@@ -28,6 +38,7 @@ class Eraser {
 
   Task<Status> erase_logs();
   Task<Result<uint64_t>> erase_stores();
+  Task<Status> erase_unused_directories();
 
  private:
   // Yields true when the node is done, and false while it works.
@@ -43,6 +54,9 @@ class Eraser {
   Task<Status> check_cycle_was_undisturbed(GcSummary summary);
   Task<Status> erase_partitions(uint32_t first_partition, uint32_t end_partition);
   Task<Result<uint64_t>> erase_packs();
+  // These fail if the unused directories at paths, of node id, may have the last copy of some data.
+  Task<Status> check_log_is_unneeded(NodeId id, std::string paths);
+  Task<Status> check_store_is_unneeded(std::string paths);
 
   meta::NodeContext context_;
   const CycleRunner run_cycle_;
@@ -53,9 +67,7 @@ class Eraser {
 Status Eraser::check_nodes_are_up() const {
   std::vector<NodeId> down_ids;
   for (const auto& [id, record] : context_.membership.get_nodes()) {
-    const bool has_data = !record.store_address().empty() || !record.log_address().empty();
-    if (has_data && !record.is_removed() && record.state() != meta::NODE_STATE_UP)
-      down_ids.push_back(id);
+    if (!record.is_removed() && record.state() != meta::NODE_STATE_UP) down_ids.push_back(id);
   }
   if (down_ids.empty()) return {};
   return make_error(StatusCode::kFailedPrecondition,
@@ -243,6 +255,116 @@ Task<Result<uint64_t>> Eraser::erase_stores() {
   co_return co_await erase_packs();
 }
 
+Task<Status> Eraser::check_log_is_unneeded(NodeId id, std::string paths) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context_.membership.refresh());
+  std::vector<std::string> keys{meta::get_node_key(id)};
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshot,
+                            co_await context_.meta.get_current_snapshot(std::move(keys)));
+  VARVE_CO_ASSIGN_OR_RETURN(const log::LogNodeRecords log_nodes,
+                            co_await log::list_log_node_records(context_.meta, snapshot.revision));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult streams,
+                            co_await context_.meta.list(log::stream_key_prefix, snapshot.revision));
+  for (const meta::KeyValue& entry : streams.entries) {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto stream, meta::parse_versioned<log::StreamRecord>(entry));
+    const std::vector<NodeId> ids =
+        log::find_impaired_holders(stream.value, context_.membership.get_nodes(), log_nodes);
+    if (std::ranges::count(ids, id) == 0) continue;
+    co_return make_error(StatusCode::kUnavailable,
+                         "its former log in '{}' may have unfolded writes of key={}", paths,
+                         entry.key);
+  }
+  co_return Status();
+}
+
+Task<Status> Eraser::check_store_is_unneeded(std::string paths) {
+  VARVE_CO_ASSIGN_OR_RETURN(const store::LedgerSnapshot snapshot,
+                            co_await store::read_current_ledger(context_));
+  VARVE_CO_ASSIGN_OR_RETURN(const auto cycle,
+                            co_await meta::get_versioned<GcCycleRecord>(context_.meta, cycle_key));
+  if (!may_have_lost_objects(snapshot.table, snapshot.ledger) && has_found_all_objects(cycle.value))
+    co_return Status();
+  co_return make_error(StatusCode::kFailedPrecondition,
+                       "its former store in '{}' may have objects that the cluster has lost; "
+                       "delete those files to give them up",
+                       paths);
+}
+
+Task<Status> Eraser::erase_unused_directories() {
+  std::map<NodeId, uint64_t> approved_process_ids;
+  const auto erase_on_node = [&](NodeId id, std::string address) -> Task<Result<bool>> {
+    const meta::NodeRecord* const record = context_.membership.find_node(id);
+    if (record != nullptr && record->supported_version() < get_value(meta::ClusterVersion::v4))
+      co_return true;
+    UnusedDirectoriesRequest request;
+    request.set_deleting_process_id(approved_process_ids[id]);
+    VARVE_CO_ASSIGN_OR_RETURN(
+        const auto response,
+        co_await context_.rpc.call_with_message<UnusedDirectoriesResponse>(
+            std::move(address), unused_directories_method, request, request_timeout));
+    if (response.log_paths().empty() && response.store_paths().empty()) co_return true;
+    if (response.process_id() == request.deleting_process_id()) co_return false;
+    const std::string log_paths = fmt::to_string(fmt::join(response.log_paths(), "', '"));
+    const std::string store_paths = fmt::to_string(fmt::join(response.store_paths(), "', '"));
+    if (!log_paths.empty()) VARVE_CO_RETURN_IF_ERROR(co_await check_log_is_unneeded(id, log_paths));
+    if (!store_paths.empty())
+      VARVE_CO_RETURN_IF_ERROR(co_await check_store_is_unneeded(store_paths));
+    approved_process_ids[id] = response.process_id();
+    co_return false;
+  };
+  co_return co_await run_on_nodes(&meta::NodeRecord::control_address, erase_on_node);
+}
+
+// Returns the incarnation of each node that has a log or a store.
+Task<Result<std::map<NodeId, meta::Revision>>> read_incarnations(meta::NodeContext context) {
+  VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
+  std::vector<std::string> keys{meta::gc_epoch_key};
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshot,
+                            co_await context.meta.get_current_snapshot(std::move(keys)));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const meta::ListResult listing,
+      co_await context.meta.list(std::string(meta::incarnation_key_prefix), snapshot.revision));
+  std::map<NodeId, meta::Revision> incarnations;
+  for (const meta::KeyValue& entry : listing.entries) {
+    uint32_t id = 0;
+    if (!absl::SimpleAtoi(entry.key.substr(meta::incarnation_key_prefix.size()), &id)) continue;
+    const meta::NodeRecord* const record = context.membership.find_node(NodeId{id});
+    if (record == nullptr || !record->store_address().empty() || !record->log_address().empty())
+      incarnations[NodeId{id}] = entry.revision;
+  }
+  co_return incarnations;
+}
+
+// A new process may have other devices, other roles or older files than the one that took part in
+// the earlier steps. So attempt is repeated until no node has started during it, and while it
+// yields kAborted.
+Task<Result<uint64_t>> repeat_until_undisturbed(meta::NodeContext context, ErasureOptions options,
+                                                std::function<Task<Result<uint64_t>>()> attempt) {
+  uint64_t reclaimed_bytes = 0;
+  std::string cause;
+  for (size_t count = 0; count < options.max_attempt_count; ++count) {
+    VARVE_CO_ASSIGN_OR_RETURN(auto initial_incarnations, co_await read_incarnations(context));
+    const Result<uint64_t> result = co_await attempt();
+    if (absl::IsAborted(result.status())) {
+      cause = std::string(result.status().message());
+      continue;
+    }
+    VARVE_CO_RETURN_IF_ERROR(result.status());
+    reclaimed_bytes += *result;
+    VARVE_CO_ASSIGN_OR_RETURN(const auto incarnations, co_await read_incarnations(context));
+    std::vector<NodeId> started_ids;
+    for (const auto& [id, revision] : incarnations) {
+      if (initial_incarnations[id] != revision) started_ids.push_back(id);
+    }
+    if (started_ids.empty() || !is_rule_enforced("gc.erasure_spans_no_start"))
+      co_return reclaimed_bytes;
+    cause = fmt::format("nodes that have started meanwhile may keep purged data: node_ids=[{}]",
+                        fmt::join(started_ids, ", "));
+  }
+  co_return make_error(StatusCode::kFailedPrecondition,
+                       "the erasure is incomplete after attempt_count={}: {}",
+                       options.max_attempt_count, cause);
+}
+
 // A write can reach an old file after a fold, until its log node has switched files. Errors show
 // as files that stay.
 Task<> fold_repeatedly(FoldRunner run_folds) {
@@ -255,20 +377,44 @@ Task<> fold_repeatedly(FoldRunner run_folds) {
 }  // namespace
 
 Task<Result<uint64_t>> erase_garbage(meta::NodeContext context, CycleRunner run_cycle,
-                                     FoldRunner run_folds, ErasureOptions options) {
-  Eraser eraser(context, std::move(run_cycle), options);
-  TaskGroup folds;
-  folds.spawn(fold_repeatedly(std::move(run_folds)));
-  // A fold can still put the blocks of a purged disk, so the log comes first.
-  VARVE_CO_RETURN_IF_ERROR(co_await eraser.erase_logs());
-  folds.cancel_all();
-  co_return co_await eraser.erase_stores();
+                                     FoldRunner run_folds, DiskLister list_shadowing_disks,
+                                     ErasureOptions options) {
+  std::set<std::string> disk_names;
+  const auto attempt = [&]() -> Task<Result<uint64_t>> {
+    Eraser eraser(context, run_cycle, options);
+    TaskGroup folds;
+    folds.spawn(fold_repeatedly(run_folds));
+    // A fold can still put the blocks of a purged disk, so the log comes first.
+    VARVE_CO_RETURN_IF_ERROR(co_await eraser.erase_logs());
+    folds.cancel_all();
+    // The list must precede the cycles, and follow the expiry that they would perform.
+    const Status status = co_await run_folds();
+    if (is_transient_error(status)) co_return absl::AbortedError(status.message());
+    VARVE_CO_RETURN_IF_ERROR(status);
+    VARVE_CO_ASSIGN_OR_RETURN(disk_names, co_await list_shadowing_disks());
+    VARVE_CO_ASSIGN_OR_RETURN(const uint64_t reclaimed_bytes, co_await eraser.erase_stores());
+    VARVE_CO_RETURN_IF_ERROR(co_await eraser.erase_unused_directories());
+    if (disk_names.empty()) co_return reclaimed_bytes;
+    VARVE_CO_ASSIGN_OR_RETURN(disk_names, co_await list_shadowing_disks());
+    if (disk_names.empty()) co_return absl::AbortedError("disks have merged their layers");
+    co_return reclaimed_bytes;
+  };
+  const Result<uint64_t> result = co_await repeat_until_undisturbed(context, options, attempt);
+  if (!result.ok() || disk_names.empty()) co_return result;
+  co_return make_error(
+      StatusCode::kFailedPrecondition,
+      "the block maps of {} may keep overwritten or trimmed blocks that no retained state shows; "
+      "all other purged and expired data has been erased",
+      format_disk_names(disk_names, /*omitted_count=*/0));
 }
 
 Task<Result<uint64_t>> erase_store_garbage(meta::NodeContext context, CycleRunner run_cycle,
                                            ErasureOptions options) {
-  Eraser eraser(context, std::move(run_cycle), options);
-  co_return co_await eraser.erase_stores();
+  const auto attempt = [&]() -> Task<Result<uint64_t>> {
+    Eraser eraser(context, run_cycle, options);
+    co_return co_await eraser.erase_stores();
+  };
+  co_return co_await repeat_until_undisturbed(context, options, attempt);
 }
 
 }  // namespace varve::gc

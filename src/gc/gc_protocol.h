@@ -25,6 +25,9 @@ inline constexpr rpc::Method read_filters_method{0x0531};  // GcFilterRequest ->
 inline constexpr rpc::Method begin_erasure_method{0x0540};
 inline constexpr rpc::Method end_erasure_method{0x0541};
 inline constexpr rpc::Method erase_packs_method{0x0542};
+// UnusedDirectoriesRequest -> UnusedDirectoriesResponse. Every node of cluster version 4 serves it,
+// on its control address.
+inline constexpr rpc::Method unused_directories_method{0x0543};
 
 using PartitionList = google::protobuf::RepeatedField<uint32_t>;
 

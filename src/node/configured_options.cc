@@ -2,6 +2,7 @@
 
 #include "node/cache_sizes.h"
 #include "node/data_directory.h"
+#include "node/device_registry.h"
 #include "node/process_restart.h"
 
 namespace varve::node {
@@ -53,6 +54,8 @@ Result<NodeOptions> make_node_options(const ClusterConfig& config, const DeviceS
   for (const Path& directory : node.list_device_directories())
     options.devices.push_back(describe_device(node, directory));
   options.excluded_devices = devices.get_excluded_devices();
+  options.unused_directories = find_unused_directories(node);
+  options.unused_directories.has_excluded_device = !options.excluded_devices.empty();
   options.store.has_excluded_device = std::ranges::any_of(
       options.excluded_devices, [](const auto& excluded) { return excluded.device.has_store; });
   // A recovery would not wait for a node without a log address.

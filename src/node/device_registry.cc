@@ -282,6 +282,27 @@ Task<Status> record_devices(meta::MetaStore& meta, NodeConfig node) {
   co_return Status();
 }
 
+gc::UnusedDirectories find_unused_directories(const NodeConfig& node) {
+  std::vector<Path> used_paths;
+  if (node.has_role("log")) used_paths.push_back(node.get_log_directory());
+  if (node.has_role("store")) {
+    for (const std::string& path : node.get_store_directories()) used_paths.emplace_back(path);
+  }
+  // A link or a second mount gives a directory in use another path.
+  const auto is_unused = [&](const Path& path) {
+    std::error_code error;
+    return is_existing_path(path) && std::ranges::none_of(used_paths, [&](const Path& used_path) {
+             return path == used_path || std::filesystem::equivalent(path, used_path, error);
+           });
+  };
+  gc::UnusedDirectories unused;
+  for (const Path& directory : node.list_device_directories()) {
+    if (is_unused(directory / "log")) unused.log_paths.push_back(directory / "log");
+    if (is_unused(directory / "store")) unused.store_paths.push_back(directory / "store");
+  }
+  return unused;
+}
+
 Task<Status> record_start_error(meta::MetaStore& meta, NodeId id, std::string error) {
   const auto set_error = [&](meta::Versioned<admin::MountRecord>& record) {
     record.value.set_node_id(get_value(id));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "gc/unused_directories.h"
 #include "meta/meta_store.h"
 #include "node/cluster_config.h"
 
@@ -27,6 +28,9 @@ Task<Result<std::vector<UnmountedDevice>>> find_unmounted_devices(meta::MetaStor
 Task<Status> check_devices(meta::MetaStore& meta, NodeConfig node);
 // Makes all directories members. Call it once this process has superseded the node's earlier ones.
 Task<Status> record_devices(meta::MetaStore& meta, NodeConfig node);
+
+// Looks at all directories of node, whatever its roles. It does not use etcd.
+gc::UnusedDirectories find_unused_directories(const NodeConfig& node);
 
 // Shows error in `cluster status` until record_devices.
 Task<Status> record_start_error(meta::MetaStore& meta, NodeId id, std::string error);

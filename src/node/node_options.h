@@ -4,6 +4,7 @@
 
 #include "control/control_plane.h"
 #include "disk/service/disk_service.h"
+#include "gc/unused_directories.h"
 #include "health/device_monitor.h"
 #include "log/log_node_options.h"
 #include "meta/journal/recovery_coordinator.h"
@@ -30,6 +31,7 @@ struct NodeOptions {
   // The options of the roles omit these. With the device of its log among them, the node keeps the
   // log role, whose requests all fail: it may still hold batches, so a recovery waits for it.
   std::vector<health::ExcludedDevice> excluded_devices;
+  gc::UnusedDirectories unused_directories;
   // A role that an I/O error has stopped restarts the node, but no sooner than this after its
   // start.
   Duration min_restart_uptime{};

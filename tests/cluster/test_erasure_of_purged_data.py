@@ -5,6 +5,7 @@ import re
 
 from local_cluster import MEBIBYTE
 from nbd_client import NbdClient, read_export
+from test_node_start import replace_node_setting
 
 BLOCK_SIZE = 4096
 
@@ -62,3 +63,56 @@ def test_erasure_fails_and_names_a_node_that_is_down(cluster):
     result = cluster.run("cluster", "gc", "--erase", check=False)
     assert result.returncode != 0
     assert "node_ids=[4]" in result.stderr
+
+
+def test_erasure_empties_directories_that_nodes_no_longer_use(start_cluster):
+    """Node 1 drops the role log, node 2 the role store, and node 3 gets another log device."""
+    cluster = start_cluster("--nodes", 7, thread_count=1)
+    purged = [random.randbytes(BLOCK_SIZE) for _ in range(8)]
+    cluster.create_disk("purged", MEBIBYTE)
+    with NbdClient(cluster.nodes[4].address, "purged") as client:
+        client.write(0, b"".join(purged))
+    cluster.wait_until_folded()
+    for node_id in (1, 2):
+        cluster.run("node", "drain", node_id, "--wait")
+    for node_id, name in ((1, "log/log-0"), (2, "store/pack-0"), (3, "log/log-0")):
+        node = cluster.nodes[node_id]
+        node.kill()
+        directory = node.directory if node_id < 3 else cluster.scratch_directory / "former"
+        (directory / name).parent.mkdir(parents=True, exist_ok=True)
+        (directory / name).write_bytes(b"".join(purged))
+    replace_node_setting(cluster, "roles", ["server", "store"], node_id=1)
+    replace_node_setting(cluster, "roles", ["server", "log"], node_id=2)
+    replace_node_setting(cluster, "data_directories",
+                         [str(cluster.nodes[3].directory), str(directory)], node_id=3)
+    cluster.start()
+    for node_id in (1, 2):
+        cluster.run("node", "drain", node_id, "--cancel")
+    cluster.wait_until_healthy()
+    cluster.run("disk", "delete", "purged", "--force")
+    cluster.run("disk", "purge", "purged", "--yes")
+    cluster.run("cluster", "gc", "--erase")
+    assert not list((directory / "log").iterdir())
+    for node in cluster.nodes.values():
+        node.kill()
+    assert not find_files_with_blocks(cluster, purged)
+
+
+def test_erasure_fails_and_names_a_snapshot_that_keeps_a_shadowed_block(cluster):
+    """The snapshot's state does not show the first block of the first write."""
+    cluster.create_disk("source", MEBIBYTE)
+    with NbdClient(cluster.nodes[1].address, "source") as client:
+        client.write(0, random.randbytes(MEBIBYTE))
+    cluster.run("disk", "restore", "source", "--sequence", 1, "--as", "first")
+    with NbdClient(cluster.nodes[1].address, "first") as client:
+        client.write(0, random.randbytes(BLOCK_SIZE))
+    cluster.run("disk", "restore", "first", "--sequence", 1, "--as", "second")
+    cluster.run("snapshot", "create", "second", "kept")
+    cluster.run("cluster", "gc", "--erase")  # The disk "first" still shows that block.
+
+    for name in ("source", "first"):
+        cluster.run("disk", "delete", name, "--force")
+        cluster.run("disk", "purge", name, "--yes")
+    result = cluster.run("cluster", "gc", "--erase", check=False)
+    assert result.returncode != 0
+    assert re.search("the block maps of .*'second[^']*kept'", result.stderr)

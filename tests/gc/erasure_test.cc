@@ -6,6 +6,7 @@
 #include "gc/erasure_messages.pb.h"
 #include "gc/gc_cluster.h"
 #include "gc/gc_protocol.h"
+#include "meta/cluster/etcd_session.h"
 #include "store/object_encoding.h"
 #include "support/status_matchers.h"
 
@@ -193,6 +194,39 @@ TEST(ErasureRulesTest, StripeThatAPutUsesInEveryCycleIsErased) {
   EXPECT_EQ(cluster.cycle_count, 3);
   EXPECT_EQ(cluster.count_readable_dead_blocks(), 0);
   EXPECT_OK(cluster.verify_all_disks());
+}
+
+// The node restarts with its older files after the last cycle, before it has rewritten its packs.
+TEST(ErasureRulesTest, IsRepeatedIfANodeStartsAfterTheCycles) {
+  expect_rule_is_necessary("gc.erasure_spans_no_start", "dead blocks", []() -> Status {
+    ErasureCluster cluster(store::BlockLayout::replicas);
+    const NodeId id = cluster.get_owners(cluster.dead_blocks.front()).front();
+    simulator::Host& host = cluster.get_store_host(id);
+    const auto snapshot = host.get_disk().take_snapshot();
+    bool has_cycle_ended = false;
+    const auto run_cycle = [&]() -> Task<Result<GcCycleRecord>> {
+      Result<GcCycleRecord> record = co_await cluster.get_coordinator().run_cycles({}, true);
+      has_cycle_ended = true;
+      co_return record;
+    };
+    const auto erasure =
+        cluster.start_call(erase_store_garbage(cluster.get_client_node().get_context(), run_cycle));
+    EXPECT_TRUE(cluster.run_until([&] { return has_cycle_ended; }, 1min));
+    // A paused node keeps the erasure in its next step, which the others finish.
+    simulator::Host& paused_host =
+        cluster.get_store_host(cluster.get_non_owners(cluster.dead_blocks.front()).front());
+    paused_host.pause();
+    cluster.schedule_after(3s, [&] { paused_host.resume(); });
+    cluster.run_for(1s);
+    EXPECT_FALSE(erasure.is_ready());
+    host.kill();
+    host.get_disk().roll_back(snapshot);
+    cluster.get_etcd().put(fmt::format("{}{}", meta::incarnation_key_prefix, id), "");
+    VARVE_RETURN_IF_ERROR(cluster.restart_node(id));
+    VARVE_RETURN_IF_ERROR(cluster.run(erasure.wait_for_value()));
+    if (cluster.count_readable_dead_blocks() == 0) return {};
+    return absl::InternalError("the files have dead blocks");
+  });
 }
 
 using ErasureScrubTest = ErasureTest;

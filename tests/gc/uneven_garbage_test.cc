@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gc/gc_cluster.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {
@@ -48,6 +49,13 @@ TEST_P(UnevenGarbageTest, ScrubRestoresTheGarbageOfRefilledNodes) {
   RefilledCluster cluster(GetParam());
   EXPECT_EQ(cluster.read_status().under_replicated_partition_count, 0);
   EXPECT_GT(cluster.count_restored_copies(), 100);
+}
+
+TEST(WeeklyScrubTest, RestoresNoRecordThatNothingNeeds) {
+  expect_known_failure("restored_count", []() -> Status {
+    const uint64_t count = RefilledCluster(BlockLayout::replicas).count_restored_copies();
+    return count == 0 ? Status() : make_error(StatusCode::kInternal, "restored_count={}", count);
+  });
 }
 
 TEST_P(UnevenGarbageTest, NextSweepLeavesNothingToRestore) {

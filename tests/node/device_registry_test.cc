@@ -227,5 +227,21 @@ TEST(DeviceRegistryTest, RestoresTheGenerationKeyThatAnEarlierReleaseHasDeleted)
             1000);
 }
 
+TEST(DeviceRegistryTest, FindsUnusedDirectoriesButNoAliasOfOneInUse) {
+  Devices devices;
+  for (const char* name : {"a/log", "a/store", "b/log", "b/store", "c/store"})
+    std::filesystem::create_directories(devices.get_path(name));
+  std::filesystem::create_directory_symlink(devices.get_path("a/log"), devices.get_path("c/log"));
+  NodeConfig node = devices.make_config({"a", "b", "c"});
+  gc::UnusedDirectories unused = find_unused_directories(node);
+  EXPECT_THAT(unused.log_paths, testing::ElementsAre(devices.get_path("b/log")));
+  EXPECT_THAT(unused.store_paths, testing::IsEmpty());
+
+  node.roles = {"server"};
+  unused = find_unused_directories(node);
+  EXPECT_EQ(unused.log_paths.size(), 3);
+  EXPECT_EQ(unused.store_paths.size(), 3);
+}
+
 }  // namespace
 }  // namespace varve::node
