@@ -29,6 +29,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [A guest that migrated after a resize never learned its size](bugs/size-is-not-announced-after-a-migration.md) | 2027-01-10 | open |
 | [A gateway closed its TCP client at the fifth takeover of one write](bugs/takeovers-use-up-client-probes.md) | 2027-01-09 | open |
 | [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | limit |
 | [Frequent gateway restarts starve a slow request](bugs/gateway-restarts-starve-request.md) | 2027-01-09 | limit |
@@ -106,7 +107,6 @@ Generated by `scripts/index-journal`.
 | [A reader that reconnected got another image of the same name](bugs/returning-reader-gets-another-image.md) | 2027-01-09 | fixed |
 | [A second node wrote to a new disk of the same name](bugs/second-node-reaches-recreated-disk.md) | 2027-01-09 | fixed |
 | [A process's second writer had writes acknowledged and never applied](bugs/second-writer-takes-lower-numbers.md) | 2027-01-09 | fixed |
-| [A guest that migrated after a resize never learned its size](bugs/size-is-not-announced-after-a-migration.md) | 2027-01-10 | fixed |
 | [Stalled readers delayed another client's small reads](bugs/stalled-readers-delay-small-reads.md) | 2027-01-09 | fixed |
 | [A stalled state directory stopped every VM of a gateway](bugs/stalled-state-directory-stops-gateway.md) | 2027-01-09 | fixed |
 | [A write that is stored across a gateway's restart is acknowledged and lost](bugs/stored-write-is-skipped.md) | 2027-01-09 | fixed |

@@ -107,6 +107,20 @@ def test_guest_learns_a_new_size_before_it_migrates_and_at_each_reconnect(cluste
         assert client.channel.recv(12) == struct.pack("<III", 2, 1, 0)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no gateway can tell the guest")
+def test_paused_guest_learns_a_new_size_after_its_migration(cluster, gateway_path):
+    """QEMU 7.2 interrupts its guest only for a size other than the one it read at its start."""
+    _, source_path = add_socket(cluster, gateway_path)
+    with VhostClient(source_path) as source:
+        source.stop()
+        cluster.run("disk", "resize", "vm", "--size", 2 * DISK_SIZE)
+        destination_gateway = cluster.start_gateway()
+        with VhostClient(add_socket(cluster, destination_gateway, "vm", "--migrate")[1]) as client:
+            cluster.run("disk", "reconnect", "vm", "--gateway", destination_gateway)
+            client.channel.recv(12)
+            assert client.fetch_size() != client.size_bytes
+
+
 def test_guest_stays_a_writer_when_the_gateway_closes_its_kept_connection(cluster, gateway_path):
     name, path = add_socket(cluster, gateway_path)
     with VhostClient(path) as client:

@@ -1,8 +1,10 @@
 """The driver with Cinder's objects and database. Each test makes the calls of Cinder's manager in
 the order of a race or an interruption."""
 
+import contextlib
 import json
 import uuid
+from unittest import mock
 
 import pytest
 from cinder import objects
@@ -236,6 +238,15 @@ def test_stopped_server_has_a_valid_attachment_after_an_undeletion(tenant):
     assert [entry["state"] for entry in tenant.project.list_attachments(volume.name)] == ["valid"]
 
 
+def test_connection_of_an_earlier_release_takes_no_newer_attachment(tenant, shared_volume):
+    data = tenant.driver.initialize_connection(shared_volume, {"host": "compute-1"})["data"]
+    del data["first_id"]
+    tenant.connect_attachment(shared_volume)
+    tenant.project.restore_disk(shared_volume.name, sequence=0, in_place=True, force=True)
+    attachments = tenant.project.list_attachments(shared_volume.name)
+    assert look_up_export_name(data) == attachments[0]["export_name"]
+
+
 def test_destination_of_a_migration_gets_the_newest_attachment(tenant):
     volume = tenant.create_volume()
     tenant.initialize_connection(volume, "compute-2")  # Cinder has timed out, and has no row.
@@ -276,15 +287,22 @@ def test_retype_within_the_cluster_copies_nothing(tenant):
     assert tenant.driver.migrate_volume(tenant.context, volume, host) == (True, None)
 
 
-def test_copy_keeps_the_retention_and_refuses_its_partial_states(tenant):
+@pytest.mark.parametrize("has_outage", [False, True], ids=["plain", "outage"])
+@pytest.mark.parametrize("max_seconds", [0, 432000], ids=["no-quota", "lowered-quota"])
+def test_copy_keeps_the_retention_and_refuses_its_partial_states(backend, tenant, max_seconds,
+                                                                 has_outage):
     source = tenant.create_volume({"varve:retention_seconds": "864000"})
-    target = tenant.create_volume()
+    backend[1].update_project(tenant.project.name, max_retention_seconds=max_seconds)
+    target = tenant.create_volume(migration_status=f"target:{source.id}",
+                                  provider_location=source.provider_location)
     tenant.access_disk(target, "write 0 4k")
     time = tenant.project.get_disk(target.name)["last_time"]
     tenant.access_disk(target, "write 4k 4k")
-    tenant.driver.update_migrated_volume(tenant.context, source, target, "available")
+    outage = mock.patch.object(varve.ProjectClient, "get_disk", side_effect=varve.UnavailableError)
+    with outage if has_outage else contextlib.nullcontext():
+        tenant.driver.update_migrated_volume(tenant.context, source, target, "available")
     disk = tenant.project.get_disk(target.name)
-    assert disk["retention_seconds"] == 864000
+    assert disk["retention_seconds"] == (max_seconds or 864000)
     with pytest.raises(exception.InvalidSnapshot, match="precedes the end of the copy"):
         tenant.driver.create_snapshot(tenant.create_snapshot_row(target, **{"varve:time": time}))
     assert not list(tenant.project.list_snapshots(target.name))

@@ -12,4 +12,4 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Tests.** `test_nova_follows_a_restore_but_takes_no_other_servers_attachment`.
 
-**Cost.** One field of the disk's record, which earlier releases keep unread. A connection from before the upgrade has no first id, and is looked up by its host until it is made again.
+**Cost.** One field of the disk's record, which earlier releases keep unread. A connection from before the upgrade has no first id, and takes its host's oldest attachment until it is made again. The first version took the newest, which a model testing it showed to be another server's.

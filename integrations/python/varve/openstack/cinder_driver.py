@@ -24,7 +24,8 @@ from varve import (AlreadyExistsError, Client, FailedPreconditionError, NotFound
 from varve.openstack import PROTOCOL
 from varve.openstack.connection_users import ConnectionUsers
 from varve.openstack.connector import register_connector
-from varve.openstack.disk import DiskHandle, list_group_disks, set_group_disks
+from varve.openstack.disk import (COPY_SEQUENCE_LABEL, UNKNOWN_SEQUENCE, DiskHandle,
+                                  list_group_disks, set_group_disks)
 
 LOG = logging.getLogger(__name__)
 
@@ -49,7 +50,6 @@ _COPY_CHUNK_BYTES = 4 << 20
 _IMAGE_PREFIX = "glance-"
 _LOOKUP_TOKEN_PREFIX = "nova-"
 _VOLUME_LABEL = "cinder-volume"
-_COPY_SEQUENCE_LABEL = "cinder-copy-sequence"
 _ATTACHMENT_KEY = "varve_attachment_id"
 _SNAPSHOT_TIME_KEY = "varve:time"
 _SETTING_NAMES = ("retention_seconds", "max_iops", "max_bytes_per_second")
@@ -189,11 +189,14 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         disk = DiskHandle(self._ensure_project(volume), volume.name)
         if source:  # A clone would otherwise inherit the limits of its source's volume type.
             settings = {**self._get_default_limits(disk.project), **settings}
+        labels = {_VOLUME_LABEL: volume.id}
+        if (volume.migration_status or "").startswith("target:"):
+            labels[COPY_SEQUENCE_LABEL] = UNKNOWN_SEQUENCE
+            settings = {**self._get_source_retention(volume, disk.project), **settings}
         # Cinder repeats a creation that has failed, possibly after the disk was created.
         with contextlib.suppress(AlreadyExistsError):
             disk.project.create_disk(disk.name, size_bytes=volume.size * _GIBIBYTE, source=source,
-                                     shared=_is_shared(extra_specs),
-                                     labels={_VOLUME_LABEL: volume.id}, **settings)
+                                     shared=_is_shared(extra_specs), labels=labels, **settings)
         self._join_group(volume, disk)
         # A retype that copies the volume finishes by adopting the copy's multiattach.
         return {"provider_location": disk.format_location(), "multiattach": _is_shared(extra_specs)}
@@ -272,20 +275,28 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
                 reason=f"disk={disk.format_location()} has grown to size_bytes={size_bytes}, and "
                 f"Cinder would copy only size={src_vol.size} GiB; extend the volume first")
 
-    @_convert_errors()
     def update_migrated_volume(self, ctxt: Any, volume: Any, new_volume: Any,
                                original_volume_status: str) -> ModelUpdate:
-        """Records that the earlier states of the new disk are parts of a copy."""
-        disk = self._locate_disk(new_volume)
-        sequence = disk.project.get_disk(disk.name)["last_sequence"]
-        retention_seconds = None
-        if "retention_seconds" not in _parse_settings(new_volume.volume_type.extra_specs):
-            with contextlib.suppress(NotFoundError):  # The source is in another cluster.
-                source = self._locate_disk(volume)
-                retention_seconds = source.project.get_disk(source.name)["retention_seconds"]
-        disk.project.update_disk(disk.name, retention_seconds=retention_seconds,
-                                 add_labels={_COPY_SEQUENCE_LABEL: str(sequence)})
+        """Must not fail: the guest already uses the copy, and Cinder cannot roll back."""
+        try:
+            self._locate_disk(new_volume).record_end_of_copy()
+        except VarveError as error:
+            LOG.warning("A later request will record the end of the copy of volume_id=%s: %s",
+                        volume.id, error)
         return {"_name_id": new_volume.name_id, "provider_location": new_volume.provider_location}
+
+    @staticmethod
+    def _get_source_retention(target: Any, project: ProjectClient) -> dict[str, Any]:
+        """A migration's target still has the provider_location of its source."""
+        project_name, _, disk_name = (target.provider_location or "").partition("/")
+        if project_name != project.name:
+            return {}
+        try:
+            seconds = project.get_disk(disk_name)["retention_seconds"]
+        except NotFoundError:  # The source is in another cluster.
+            return {}
+        max_seconds = project.get_project()["max_retention_seconds"] or seconds
+        return {"retention_seconds": min(seconds, max_seconds)}
 
     def _is_same_cluster(self, host: Mapping[str, Any]) -> bool:
         return bool(host["capabilities"].get("location_info") == self._location_info)
@@ -338,8 +349,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         disk = self._locate_disk(snapshot.volume)
         time = snapshot.metadata.get(_SNAPSHOT_TIME_KEY)
         sequence = disk.project.create_snapshot(disk.name, snapshot.name, time=time)["sequence"]
-        labels = disk.project.get_disk(disk.name)["labels"] if time else {}
-        if sequence < int(labels.get(_COPY_SEQUENCE_LABEL, 0)):
+        if time and sequence < disk.record_end_of_copy():
             disk.project.delete_snapshot(disk.name, snapshot.name)
             raise exception.InvalidSnapshot(
                 reason=f"{_SNAPSHOT_TIME_KEY}={time} precedes the end of the copy that moved "

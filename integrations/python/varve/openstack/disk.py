@@ -8,6 +8,10 @@ from varve import NotFoundError, ProjectClient
 from varve.models import Attachment
 from varve.openstack.export_file import ExportFile
 
+# The states of a disk before this sequence are parts of a copy.
+COPY_SEQUENCE_LABEL = "cinder-copy-sequence"
+UNKNOWN_SEQUENCE = "unknown"
+
 
 @dataclasses.dataclass(frozen=True)
 class DiskHandle:
@@ -20,6 +24,16 @@ class DiskHandle:
     def grow_to(self, size_bytes: int) -> None:
         if self.project.get_disk(self.name)["size_bytes"] < size_bytes:
             self.project.update_disk(self.name, size_bytes=size_bytes)
+
+    def record_end_of_copy(self) -> int:
+        """Returns the first sequence that is known to be complete. Any copy must have ended."""
+        disk = self.project.get_disk(self.name)
+        text = disk["labels"].get(COPY_SEQUENCE_LABEL, "0")
+        if text.isdecimal():
+            return int(text)
+        self.project.update_disk(self.name,
+                                 add_labels={COPY_SEQUENCE_LABEL: str(disk["last_sequence"])})
+        return disk["last_sequence"]
 
     def attach_host(self, host: str, has_user: bool = False) -> Attachment:
         """has_user says that a server of host may be using its attachment."""

@@ -112,13 +112,13 @@ class VarveVolumeDriver(volume.LibvirtBaseVolumeDriver):  # type: ignore[misc]
                         data["export_name"], error)
             return
         # Another server of this host may have the volume by now. An attachment that an earlier
-        # release has made lacks first_id, and only its host identifies it.
+        # release has made lacks first_id, and is the oldest of its host.
         key = "first_id" if data.get("first_id") else "host"
         export_names = [attachment["export_name"] for attachment in attachments
                         if attachment.get(key) == data[key]]
         if export_names and data["export_name"] not in export_names:
-            LOG.info("Replacing export_name=%s with %s", data["export_name"], export_names[-1])
-            data["export_name"] = export_names[-1]
+            LOG.info("Replacing export_name=%s with %s", data["export_name"], export_names[0])
+            data["export_name"] = export_names[0]
 
     def get_config(self, connection_info: dict[str, Any], disk_info: dict[str, Any]) -> Any:
         data = connection_info["data"]
