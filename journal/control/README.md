@@ -25,7 +25,6 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [After an undeletion or a replay through the API, an OpenStack server cannot start](bugs/undeleted-volume-has-no-attachment.md) | 2027-01-10 | open |
 | [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
 | [An attachment and its grant diverged](bugs/attachment-and-grant-diverge.md) | 2027-01-10 | fixed |
 | [A change was applied after its failure had been reported](bugs/change-applied-after-its-failure.md) | 2027-01-10 | fixed |
@@ -95,6 +94,7 @@ Generated by `scripts/index-journal`.
 | [A suspended restore command restored again a day later](bugs/suspended-command-restores-again.md) | 2027-01-10 | fixed |
 | [A suspended Python client restored a second time](bugs/suspended-python-client-restores-again.md) | 2027-01-10 | fixed |
 | [A tenant within its quotas filled etcd](bugs/tenant-fills-etcd.md) | 2027-01-10 | fixed |
+| [An undeletion or a replay left a VM without a valid named attachment](bugs/undeleted-volume-has-no-attachment.md) | 2027-01-10 | fixed |
 | [Failed folds and restored copies in clusters with older nodes (no loss)](bugs/unexplained-errors-in-mixed-clusters.md) | 2027-01-09 | fixed |
 | [A rolling upgrade waited for a check that needs the upgrade](bugs/upgrade-waits-for-reference-check.md) | 2027-01-10 | fixed |
 | [An upload with a used key and another body was confirmed](bugs/upload-key-ignores-body.md) | 2027-01-10 | fixed |

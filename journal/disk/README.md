@@ -64,6 +64,7 @@ Generated by `scripts/index-journal`.
 | [On a shared disk, a detachment overlooked a writer without a connection](bugs/detach-of-shared-disk-ignores-writer.md) | 2027-01-10 | fixed |
 | [`disk info` reported `not_found` for an intact disk](bugs/disk-info-reports-not-found.md) | 2027-01-09 | fixed |
 | [Emptied stripe groups made the loss of one rack unavailable](bugs/emptied-group-counts-as-unreadable.md) | 2027-01-09 | fixed |
+| [An owner's failure during a detachment left a writer without an attachment](bugs/failed-detachment-leaves-writer.md) | 2027-01-10 | fixed |
 | [A failed send counted as the client's close](bugs/failed-send-counts-as-close.md) | 2027-01-10 | fixed |
 | [The health was `degraded` while a disk could not be folded](bugs/failing-fold-only-degraded.md) | 2027-01-09 | fixed |
 | [A gateway asked only its first successor](bugs/first-successor.md) | 2027-01-09 | fixed |

@@ -44,6 +44,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `nbd.stalled_payloads_overflow` | `disk`: `WritesThatHadFilledThePoolBeforeTheStallStopNoOtherDisk` | [stalled-writes-hold-payload-pool](bugs/stalled-writes-hold-payload-pool.md) |
 | A read holds no shared buffer between its attempts. | `nbd.waiting_read_releases_space` | `disk`: `ItsReadsStopNoOtherDisk` | [held-reads-hold-reply-pool](bugs/held-reads-hold-reply-pool.md) |
 | A refresh of a floor passes the disk's waiting requests. | `gateway.refresh_passes_requests` | `disk`: `FirstWriteDoesNotWaitForTheRateLimitOfAnotherDisk` | [first-write-waits-for-throttled-disk](../gateway/bugs/first-write-waits-for-throttled-disk.md) |
+| Every later owner ends the writers of a detached attachment. | `disk.detach_is_recorded_for_successors` | `disk`: `OwnerThatFailsAtTheCommitOfADetachmentLeavesNoWriter` | [failed-detachment-leaves-writer](bugs/failed-detachment-leaves-writer.md) |
+| An undeletion replaces the attachments that were valid. | `disk.undeletion_replaces_attachments` | `disk`: `ReplayAndUndeletionReplaceOnlyTheValidOnes` | [undeleted-volume-has-no-attachment](../control/bugs/undeleted-volume-has-no-attachment.md) |
 | Snapshots are roots. | `disk.snapshots_are_roots` | `disk`: `SnapshotOutlivesTheRetention` | [snapshots](decisions/snapshots.md) |
 | A snapshot is published under the epoch in which its head was built. | `disk.snapshot_requires_gc_epoch` | `disk`: `SnapshotIsBuiltAgainAfterACycle` | [snapshots](decisions/snapshots.md) |
 | A deleted snapshot stays for its disk's retention. | `disk.deleted_snapshot_is_retained` | `disk`: `DeletedSnapshotStaysForTheRetentionEvenIfThatIsShortened` | [snapshots](decisions/snapshots.md) |

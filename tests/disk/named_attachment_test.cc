@@ -162,6 +162,64 @@ TEST_P(NamedAttachmentTest, RestoreOfAListGivesAMigrationsSourceNoSuccessor) {
     EXPECT_EQ(named.is_revoked(), named.host() == "source") << named.host();
 }
 
+TEST_P(NamedAttachmentTest, ReplayAndUndeletionReplaceOnlyTheValidOnes) {
+  expect_rule_is_necessary("disk.undeletion_replaces_attachments", "is fenced", []() -> Status {
+    NbdDiskCluster cluster(false);
+    DiskAdmin& admin = cluster.get_admin();
+    VARVE_RETURN_IF_ERROR(attach_disk(cluster, "source"));
+    VARVE_ASSIGN_OR_RETURN(AttachmentName name,
+                           attach_disk(cluster, "destination", AttachMode::migration));
+    for (const std::string_view step : {"unowned deletion", "replay", "owned deletion", ""}) {
+      VARVE_ASSIGN_OR_RETURN(const Client client, connect(cluster, name));
+      VARVE_RETURN_IF_ERROR(cluster.write(*client, "new"));
+      cluster.run(client->disconnect());
+      if (step.empty()) break;
+      if (step == "unowned deletion") cluster.run_for(30s);
+      if (step == "replay") {
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(admin.replay_entries("a", {}, "a")));
+      } else {
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(admin.delete_disk("a")));
+        VARVE_RETURN_IF_ERROR(cluster.run_admin(admin.undelete_disk("a")));
+      }
+      EXPECT_TRUE(absl::IsPermissionDenied(connect(cluster, name).status())) << step;
+      const AttachmentReport report = report_attachments(cluster);
+      EXPECT_TRUE(report.named_attachments(0).is_revoked()) << step;
+      VARVE_ASSIGN_OR_RETURN(name,
+                             AttachmentName::parse(report.named_attachments(1).export_name()));
+    }
+    return {};
+  });
+}
+
+TEST(NamedAttachmentRecordTest, OwnerThatFailsAtTheCommitOfADetachmentLeavesNoWriter) {
+  expect_rule_is_necessary("disk.detach_is_recorded_for_successors", "has written", []() -> Status {
+    for (const bool is_shared : {false, true}) {
+      NbdDiskCluster cluster(is_shared);
+      VARVE_ASSIGN_OR_RETURN(const AttachmentName name, attach_disk(cluster, "one"));
+      VARVE_ASSIGN_OR_RETURN(const Client client,
+                             cluster.connect_stock(NbdDiskCluster::gateway_address, name.format()));
+      VARVE_RETURN_IF_ERROR(cluster.write(*client, "old"));
+      cluster.get_etcd().set_commit_hook(
+          [&](const simulator::Host& host, const meta::Transaction& transaction) {
+            const bool is_detachment =
+                &host == &cluster.get_host(0) &&
+                std::ranges::any_of(transaction.mutations, [](const auto& mutation) {
+                  return mutation.key.starts_with(disk_key_prefix);
+                });
+            if (!is_detachment) return simulator::CommitFault::none;
+            cluster.schedule_after(0s, [&] { cluster.get_host(0).kill(); });
+            return simulator::CommitFault::lose_reply;
+          });
+      EXPECT_FALSE(detach_disk(cluster, name, true).ok());
+      EXPECT_TRUE(absl::IsNotFound(detach_disk(cluster, name, true)));
+      VARVE_RETURN_IF_ERROR(
+          cluster.run_admin(cluster.get_admin().restore_in_place({"a", SequenceNumber{0}}, false)));
+      VARVE_RETURN_IF_ERROR(attach_disk(cluster, "two"));
+    }
+    return {};
+  });
+}
+
 TEST_P(NamedAttachmentTest, NeedsForceUnderAWriterOfThePlainName) {
   NbdDiskCluster cluster(false);
   const Client client = cluster.connect_stock(GetParam()).value();

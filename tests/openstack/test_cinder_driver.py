@@ -228,7 +228,6 @@ def test_nova_follows_a_restore_but_takes_no_other_servers_attachment(tenant):
     assert look_up_export_name(former_data) == former_data["export_name"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing replaces the attachment")
 def test_stopped_server_has_a_valid_attachment_after_an_undeletion(tenant):
     volume = tenant.create_volume()
     tenant.connect_attachment(volume)

@@ -1,15 +1,15 @@
-# After an undeletion or a replay through the API, an OpenStack server cannot start
+# An undeletion or a replay left a VM without a valid named attachment
 
-Date: 2027-01-10. Commit: c9a4ca6. Status: open.
+Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
-**Found by** a model testing the OpenStack drivers.
+**Found by** a model testing the Cinder driver.
 
-**Symptom.** Cinder says `in-use`, and the gateway refuses the name that Nova's lookup gives, also after a restore in place.
+**Symptom.** A stopped server could not start after its disk was deleted and undeleted, or replayed onto, even after a restore in place.
 
-**Cause.** Both revoke the named attachments, and only a restore issues new ones, for those that are valid.
+**Cause.** Both revoke every attachment, but only a restore created successors, and only of valid ones.
 
-**Fix.** None yet. An undeletion and a replay could replace the attachments that they revoke, as a restore does.
+**Fix.** A replay and an undeletion create them too. The deletion records which attachments were valid, so a migration's source gets none.
 
-**Tests.** `test_stopped_server_has_a_valid_attachment_after_an_undeletion` is expected to fail.
+**Tests.** `ReplayAndUndeletionReplaceOnlyTheValidOnes`, `test_stopped_server_has_a_valid_attachment_after_an_undeletion`.
 
-**Cost.** None.
+**Cost.** The undeletion of a disk with named attachments reads its head.

@@ -32,4 +32,10 @@ void replace_named_attachments(DiskRecord& record, AttachmentId oldest_valid_id,
   }
 }
 
+void replace_named_attachments(DiskRecord& record, AttachmentId oldest_valid_id, DiskEpoch epoch) {
+  uint32_t index = 0;
+  replace_named_attachments(record, oldest_valid_id,
+                            [&] { return make_session_id(epoch, index++); });
+}
+
 }  // namespace varve::disk

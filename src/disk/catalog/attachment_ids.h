@@ -16,9 +16,11 @@ bool has_resumption_secret(SessionId id);
 AttachmentId get_oldest_valid_id(const DiskRecord& record);
 
 // Gives each named attachment of record from oldest_valid_id on a new id, in the same order. An
-// in-place restore does this after it has chosen its fence, so the hosts need no new attachment,
-// and a VM that still has a former name is refused.
+// in-place restore, a replay and an undeletion do this after they have chosen their fence, so the
+// hosts need no new attachment, and a VM that still has a former name is refused.
 void replace_named_attachments(DiskRecord& record, AttachmentId oldest_valid_id,
                                const std::function<SessionId()>& allocate_id);
+// The same with the first ids of epoch, in which none has been allocated.
+void replace_named_attachments(DiskRecord& record, AttachmentId oldest_valid_id, DiskEpoch epoch);
 
 }  // namespace varve::disk

@@ -4,6 +4,7 @@
 #include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "base/slices.h"
+#include "disk/catalog/attachment_ids.h"
 #include "disk/catalog/disk_point.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/removed_disks.h"
@@ -253,6 +254,7 @@ Task<Result<meta::Transaction>> prepare_deletion(meta::MetaStore& meta, DiskReco
     co_return make_error(StatusCode::kAborted, "'{}' has been deleted", record.name());
   }
   record.set_is_deleted(true);
+  record.set_oldest_valid_attachment_id(get_value(get_oldest_valid_id(record)));
   record.set_first_writable_epoch(record.epoch() + 1);
   record.set_deleted_at_ns(now.wall_time.time_since_epoch().count());
   record.set_deleted_at_uptime_ns(now.uptime.count());

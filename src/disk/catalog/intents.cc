@@ -18,9 +18,7 @@ std::string get_intent_prefix(std::string_view operation_id) {
 
 // record has just begun an epoch, in which no attachment id has been allocated.
 void revoke_attachments(DiskRecord& record) {
-  uint32_t index = 0;
-  replace_named_attachments(record, get_oldest_valid_id(record),
-                            [&] { return make_session_id(DiskEpoch{record.epoch()}, index++); });
+  replace_named_attachments(record, get_oldest_valid_id(record), DiskEpoch{record.epoch()});
   record.set_first_writable_epoch(record.epoch());
 }
 

@@ -17,11 +17,11 @@ Task<SessionResult> open_named_session(LocalDisk local, exports::AttachRequest r
   const auto authorize_join = [&](const DiskRecord& record) -> Status {
     const NamedAttachment* named = find_named_attachment(record, name.attachment_id);
     if (named == nullptr || record.name() != name.disk_name) {
-      return make_error(
-          StatusCode::kPermissionDenied,
-          "{} has been detached, or replaced by a restore; `varve disk info {}` lists "
-          "the current export names",
-          request.export_name, name.disk_name);
+      return make_error(StatusCode::kPermissionDenied,
+                        "{} has been detached, or replaced by a restore, replay or undeletion; "
+                        "`varve disk info {}` lists "
+                        "the current export names",
+                        request.export_name, name.disk_name);
     }
     if (!request.is_client_restricted || named->host() == request.client_name) return {};
     return make_error(StatusCode::kPermissionDenied, "{} is not attached to client={}",

@@ -50,6 +50,28 @@ Task<Status> try_delete_disk(DiskServer& server, VersionedDisk disk, bool is_ret
   co_return result.is_applied ? Status() : absl::AbortedError("the disk has changed meanwhile");
 }
 
+// Gives a successor to each named attachment of record that only its deletion has revoked.
+Task<Status> replace_attachments_of_deleted_disk(ServerContext& context, DiskRecord& record) {
+  if (record.named_attachments().empty() ||
+      !is_rule_enforced("disk.undeletion_replaces_attachments"))
+    co_return Status();
+  const auto read_fence = [&](bool) -> Task<Result<AttachmentId>> {
+    VARVE_CO_ASSIGN_OR_RETURN(const PublishedHead published,
+                              co_await read_published_head(context.meta, context.store, record));
+    VARVE_CO_ASSIGN_OR_RETURN(const history::DiskHead head,
+                              convert_missing_to_conflict(co_await history::load_disk_head(
+                                  context.history, published.head_hash)));
+    co_return head.attachments.fence.attachment_id;
+  };
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const AttachmentId fence_id,
+      co_await retry_with_backoff(context.options.operation_timeout, read_fence));
+  record.clear_first_writable_epoch();
+  replace_named_attachments(record, std::max(fence_id, get_oldest_valid_id(record)),
+                            DiskEpoch{record.epoch() + 1});
+  co_return Status();
+}
+
 }  // namespace
 
 Task<Status> check_unowned_disk_has_no_writer(ServerContext& context, const DiskRecord& record) {
@@ -87,6 +109,7 @@ Task<Status> undelete_disk(ServerContext& context, std::string name, meta::Opera
                            name, format_qualified_name(disk.value.name(), disk.value.id()));
     }
     VARVE_CO_RETURN_IF_ERROR(co_await fence_owner(context, disk.value));
+    VARVE_CO_RETURN_IF_ERROR(co_await replace_attachments_of_deleted_disk(context, disk.value));
     // An older release may have deleted the disk without a fence.
     disk.value.set_first_writable_epoch(disk.value.epoch() + 1);
     disk.value.clear_is_deleted();

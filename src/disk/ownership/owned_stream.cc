@@ -169,6 +169,9 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
   disk->attachments.reset_idle_duration(state_.context.runtime.get_monotonic_time());
   disk->attachments.set_detachment_handler(
       std::bind_front(&OwnedStream::persist_detachment, this, std::ref(*disk)));
+  for (const uint64_t id : disk->record.value.ended_attachment_ids())
+    disk->attachments.end_sessions(AttachmentId{id},
+                                   absl::UnavailableError("it has been detached"));
   log_missing_detachments(state_, *disk);
   state_.disks[disk->get_id()] = disk;
   state_.admission.add_recovered_entries(*disk);

@@ -65,11 +65,13 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::Operati
                     state.context.meta, record, publication.get_prepared_head(disk),
                     disk.history->get_head().oldest_sequence, *std::move(change.restored_state),
                     state.context.get_cluster_time().wall_time));
-    replace_named_attachments(record, disk.attachments.get_state().fence.attachment_id,
-                              [&] { return disk.attachments.allocate_id(); });
   } else {
     change_size(record, change.size_bytes);
     extend_direct_client_fence(record, disk.unfolded.get_last_sequence(), sequence);
+  }
+  if (change.fences_attachments) {
+    replace_named_attachments(record, disk.attachments.get_state().fence.attachment_id,
+                              [&] { return disk.attachments.allocate_id(); });
   }
   meta::Transaction transaction;
   transaction.put(get_disk_key(disk.get_id()), disk.record.revision, record.SerializeAsString());

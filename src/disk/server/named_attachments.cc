@@ -4,6 +4,7 @@
 
 #include "base/safety_rule.h"
 #include "disk/catalog/grant_records.h"
+#include "disk/state/detachment_log.h"
 #include "exports/attachment_name.h"
 
 namespace varve::disk {
@@ -106,6 +107,10 @@ Task<Status> detach_disk(OwnedStream& stream, OwnedDisk& disk, OwnerRequest::Det
     co_return make_attached_writer_error(disk.record.value);
   }
   if (disk.is_closed()) co_return absl::AbortedError("the disk has left this server");
+  // This owner can fail between the commit and the log's record of the writers' detachments.
+  drop_ended_attachments(stream.get_state(), disk, record);
+  if (is_rule_enforced("disk.detach_is_recorded_for_successors"))
+    record.add_ended_attachment_ids(get_value(id));
   VARVE_CO_RETURN_IF_ERROR(
       co_await commit_record(stream, disk, std::move(record), guard, std::move(revocation)));
   if (is_rule_enforced("disk.detach_ends_sessions"))

@@ -267,6 +267,8 @@ class OwnerOperation {
     }
     disk_.block_writes();
     DiskRecord record = disk_.record.value;
+    record.set_oldest_valid_attachment_id(
+        get_value(disk_.attachments.get_state().fence.attachment_id));
     VARVE_CO_ASSIGN_OR_RETURN(
         meta::Transaction transaction,
         co_await prepare_deletion(context_.meta, record, context_.get_cluster_time()));

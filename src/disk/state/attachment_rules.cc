@@ -15,7 +15,8 @@ const NamedAttachment* find_named_attachment(const DiskRecord& record, Attachmen
 
 Status make_missing_attachment_error(const DiskRecord& record) {
   return make_error(StatusCode::kNotFound,
-                    "'{0}' has no such attachment: it was detached, or a restore has replaced it; "
+                    "'{0}' has no such attachment: it was detached, or a restore, replay or "
+                    "undeletion has replaced it; "
                     "`varve disk info {0}` lists the current ones",
                     record.name());
 }

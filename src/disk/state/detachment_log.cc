@@ -84,6 +84,15 @@ Task<> relog_unfolded_detachments(StreamState& stream, BatchNumber last_batch,
       .IgnoreError();
 }
 
+void drop_ended_attachments(const StreamState& stream, const OwnedDisk& disk, DiskRecord& record) {
+  auto& ids = *record.mutable_ended_attachment_ids();
+  if (ids.empty() || !are_detachments_durable(stream, disk)) return;
+  const auto has_no_writer = [&](uint64_t id) {
+    return !disk.attachments.has_writer_in(AttachmentId{id});
+  };
+  ids.erase(std::remove_if(ids.begin(), ids.end(), has_no_writer), ids.end());
+}
+
 void copy_owner_state(const StreamState& stream, const OwnedDisk& disk, DiskRecord& record) {
   const HandshakeRefusal& last_refusal = disk.attachments.get_last_refusal();
   if (last_refusal.time_ns() != 0) *record.mutable_last_refusal() = last_refusal;

@@ -24,6 +24,8 @@ bool has_foldable_detachment(const OwnedDisk& disk, SequenceNumber last_sequence
 Task<> relog_unfolded_detachments(StreamState& stream, BatchNumber last_batch,
                                   std::map<DiskId, SequenceNumber> head_sequences);
 
+// Drops those ended_attachment_ids of record whose writers no later owner can find.
+void drop_ended_attachments(const StreamState& stream, const OwnedDisk& disk, DiskRecord& record);
 // Copies what the owner keeps in memory between two commits of the disk's record.
 void copy_owner_state(const StreamState& stream, const OwnedDisk& disk, DiskRecord& record);
 
