@@ -86,6 +86,7 @@ TEST(LargeRecordTest, AllDisksAreTakenOverAndRestored) {
   LargeRecordCluster cluster(get_first_seed());
   cluster.get_host(0).kill();
   std::vector<RestoreMember> members;
+  members.reserve(disk_count);
   for (size_t index = 0; index < disk_count; ++index)
     members.push_back(OperationCluster::make_member(get_name(index), 0));
   std::vector<Task<Result<OperationRecord>>> operations;
