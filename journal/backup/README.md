@@ -53,6 +53,7 @@ Generated by `scripts/index-journal`.
 | [After an accepted loss on a standby, `promote` published a disk that never existed](bugs/standby-after-accepted-loss.md) | 2027-01-10 | fixed |
 | [A standby could not tell an idle source from a stopped backup](bugs/standby-of-stopped-backup.md) | 2027-01-10 | fixed |
 | [A token of the default project reached the standby's disks](bugs/tokens-reach-standby.md) | 2027-01-10 | fixed |
+| [Only a file lock kept two hosts from updating one standby](bugs/two-followers.md) | 2027-01-10 | fixed |
 | [Two writers kept a large disk from being saved](bugs/two-writers.md) | 2027-01-10 | fixed |
 | [A restore could leave an image unpublished, and clones without their image](bugs/unfinished-publication.md) | 2027-01-10 | fixed |
 | [After a damaged manifest, the error named no usable time](bugs/unusable-time.md) | 2027-01-10 | fixed |

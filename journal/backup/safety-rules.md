@@ -30,3 +30,4 @@ A row without a rule continues the one above it.
 | A pack that is reported and damaged counts as lost. | `backup.reported_pack_is_saved_again` | `backup`: `SavesThePackAgainThatAVerificationHasFoundDamaged` | [damaged-frame](bugs/damaged-frame.md) |
 | An upload ends when another writer commits one of its disks. | `backup.lost_commit_discards_stale_uploads` | `backup`: `ALostCommitDiscardsAnUploadThatTheOtherWriterHasOvertaken` | [two-writers](bugs/two-writers.md) |
 | A standby's disk with an unexpected sequence is written again. | `backup.standby_rewrites_changed_disk` | `backup`: `RewritesADiskThatAnotherClientHasChanged` | [tokens-reach-standby](bugs/tokens-reach-standby.md) |
+| An update of a standby's disk counts only if the disk has no writes but its own. | `backup.standby_counts_its_writes` | `backup`: `ConcurrentFollowersPublishNoWrongDisk` | [two-followers](bugs/two-followers.md) |

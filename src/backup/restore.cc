@@ -86,9 +86,10 @@ Task<Status> apply_to_points(const std::vector<format::Point>& points, PointFunc
 }
 
 Task<Status> fill_disk(Repository& repository, Target& target, std::string name,
-                       const format::Point& point, std::optional<uint64_t> base_generation) {
+                       const format::Point& point, std::optional<uint64_t> base_generation,
+                       uint64_t& sent_write_count) {
   VARVE_CO_ASSIGN_OR_RETURN(const std::unique_ptr<DiskWriter> disk,
-                            co_await target.open_disk(name));
+                            co_await target.open_disk(name, sent_write_count));
   const Status status = co_await download_point(repository, point, base_generation, *disk);
   co_await disk->close_disk();
   co_return status;
@@ -118,9 +119,12 @@ Task<Status> restore_disk(Repository& repository, Target& target, uint64_t backu
     VARVE_CO_RETURN_IF_ERROR(
         co_await target.create_staging_disk(name, point.size_bytes(), /*is_temporary=*/true));
   }
-  Status status = co_await fill_disk(repository, target, name, point, base_generation);
+  uint64_t sent_write_count = 0;
+  Status status =
+      co_await fill_disk(repository, target, name, point, base_generation, sent_write_count);
   if (status.ok() || !is_rule_enforced("backup.only_complete_disk_is_published")) {
-    status.Update(co_await target.publish_disk(name, point.disk(), make_tag(backup_id, point),
+    status.Update(co_await target.publish_disk(name, std::nullopt, point.disk(),
+                                               make_tag(backup_id, point),
                                                image != nullptr ? image->second.id : 0));
   }
   (co_await target.delete_disk(name)).IgnoreError();
@@ -128,8 +132,8 @@ Task<Status> restore_disk(Repository& repository, Target& target, uint64_t backu
 }
 
 Task<Status> check_disk_is_unchanged(Target& target, std::string name) {
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await target.read_position(name));
-  if (position.last_sequence == 0 || !is_rule_enforced("backup.restore_refuses_changed_disk"))
+  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisk disk, co_await target.read_disk(name));
+  if (disk.last_sequence == 0 || !is_rule_enforced("backup.restore_refuses_changed_disk"))
     co_return Status();
   co_return absl::AlreadyExistsError(
       "the disk has changed since it was restored from this point; delete it, or restore with "
@@ -145,60 +149,66 @@ bool has_complete_point(const TargetDisk& disk) {
 }
 
 // Returns whether the standby's disk has only blocks of point and of earlier ones.
-Task<Result<bool>> is_usable_base(Target& target, std::string name, const TargetDisk& disk,
-                                  const format::Point& point) {
+bool is_usable_base(const TargetDisk& disk, const format::Point& point) {
   if (!has_own_progress(disk) || disk.progress->pending_generation > point.generation() ||
       disk.size_bytes > point.size_bytes()) {
-    co_return false;
+    return false;
   }
-  if (!has_complete_point(disk) || !is_rule_enforced("backup.standby_rewrites_changed_disk"))
-    co_return true;
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await target.read_position(name));
-  if (position == disk.progress->position) co_return true;
-  spdlog::warn("disk={} has changed since its last update, so all of it is written again", name);
-  co_return false;
+  if (!has_complete_point(disk) || disk.last_sequence == disk.progress->position.last_sequence ||
+      !is_rule_enforced("backup.standby_rewrites_changed_disk")) {
+    return true;
+  }
+  spdlog::warn("the copy of disk={} has changed since its last update, so it is written again",
+               point.disk().name());
+  return false;
 }
 
-Task<Status> update_standby_disk(Repository& repository, Target& target, uint64_t backup_id,
-                                 const format::Point& point, const TargetDisks& disks) {
+// Returns the position at which the standby's disk equals point.
+Task<Result<DiskPosition>> update_standby_disk(Repository& repository, Target& target,
+                                               uint64_t backup_id, const format::Point& point) {
   const std::string name = get_standby_name(backup_id, point);
   const RestoreTag tag = make_tag(backup_id, point);
   RestoreTag former_tag{backup_id, tag.disk_id};
   std::optional<uint64_t> base_generation;
-  uint64_t size_bytes = point.size_bytes();
-  DiskPosition former_position;
-  if (const auto found = disks.find(name); found != disks.end()) {
-    const TargetDisk& disk = found->second;
-    VARVE_CO_ASSIGN_OR_RETURN(const bool is_usable,
-                              co_await is_usable_base(target, name, disk, point));
-    if (is_usable && disk.tag == tag) co_return Status();
-    if (is_usable) {
-      former_tag = *disk.tag;
-      size_bytes = disk.size_bytes;
-      former_position = disk.progress->position;
-      const bool has_image_extents = former_tag.generation >= point.first_generation() ||
-                                     !is_rule_enforced("backup.standby_applies_image_layers");
-      base_generation = has_image_extents ? former_tag.generation : 0;
-    } else {
-      VARVE_CO_RETURN_IF_ERROR(co_await target.delete_disk(name));
-    }
-  }
-  if (!base_generation) {
+  Result<TargetDisk> former = co_await target.read_disk(name);
+  if (!absl::IsNotFound(former.status())) VARVE_CO_RETURN_IF_ERROR(former.status());
+  if (former.ok() && is_usable_base(*former, point)) {
+    if (former->tag == tag) co_return former->progress->position;
+    former_tag = *former->tag;
+    const bool has_image_extents = former_tag.generation >= point.first_generation() ||
+                                   !is_rule_enforced("backup.standby_applies_image_layers");
+    base_generation = has_image_extents ? former_tag.generation : 0;
+  } else {
+    if (former.ok()) VARVE_CO_RETURN_IF_ERROR(co_await target.delete_disk(name));
     VARVE_CO_RETURN_IF_ERROR(
-        co_await target.create_staging_disk(name, size_bytes, /*is_temporary=*/false));
-    VARVE_CO_ASSIGN_OR_RETURN(former_position, co_await target.read_position(name));
+        co_await target.create_staging_disk(name, point.size_bytes(), /*is_temporary=*/false));
+    VARVE_CO_ASSIGN_OR_RETURN(former, co_await target.read_disk(name));
+    former->last_sequence = 0;  // Another process may have written to it already.
   }
-  VARVE_CO_RETURN_IF_ERROR(
-      co_await target.set_tag(name, former_tag, {tag.generation, former_position}));
-  if (size_bytes < point.size_bytes())
+  VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(
+      name, former_tag, {tag.generation, {former->id, former->last_sequence}}));
+  uint64_t sent_write_count = 0;
+  if (former->size_bytes < point.size_bytes()) {
+    ++sent_write_count;
     VARVE_CO_RETURN_IF_ERROR(co_await target.grow_disk(name, point.size_bytes()));
-  const Status status = co_await fill_disk(repository, target, name, point, base_generation);
+  }
+  const Status status =
+      co_await fill_disk(repository, target, name, point, base_generation, sent_write_count);
+  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisk disk, co_await target.read_disk(name));
+  if (disk.id != former->id || disk.size_bytes != point.size_bytes() ||
+      (disk.last_sequence > former->last_sequence + sent_write_count &&
+       is_rule_enforced("backup.standby_counts_its_writes"))) {
+    VARVE_CO_RETURN_IF_ERROR(co_await target.delete_disk(name));
+    co_return make_error(StatusCode::kAborted,
+                         "another process has changed disk '{}' during its update; run only one "
+                         "follower of a shard",
+                         name);
+  }
   if (is_rule_enforced("backup.tag_follows_complete_point")) VARVE_CO_RETURN_IF_ERROR(status);
-  VARVE_CO_ASSIGN_OR_RETURN(const DiskPosition position, co_await target.read_position(name));
-  if (position.id != former_position.id)
-    co_return make_error(StatusCode::kAborted, "disk '{}' was replaced during its update", name);
+  const DiskPosition position{disk.id, disk.last_sequence};
   VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(name, tag, {tag.generation, position}));
-  co_return status;
+  VARVE_CO_RETURN_IF_ERROR(status);
+  co_return position;
 }
 
 Task<Status> delete_standby_disks(Target& target, uint64_t backup_id,
@@ -331,9 +341,11 @@ Task<Status> update_standby(Repository& repository, Target& target, const Backup
     return disk != disks.end() && has_complete_point(disk->second) &&
            disk->second.tag == make_tag(plan.backup_id, point);
   });
-  VARVE_CO_RETURN_IF_ERROR(co_await apply_to_points(plan.points, [&](const format::Point& point) {
-    return update_standby_disk(repository, target, plan.backup_id, point, disks);
-  }));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await apply_to_points(plan.points, [&](const format::Point& point) -> Task<Status> {
+        co_return (co_await update_standby_disk(repository, target, plan.backup_id, point))
+            .status();
+      }));
   co_return deletion_status;
 }
 
@@ -341,10 +353,11 @@ Task<Status> promote_disks(Repository& repository, Target& target, RestorePlan p
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
   co_return co_await create_catalog(
       target, plan, disks, [&](const format::Point& point) -> Task<Status> {
-        VARVE_CO_RETURN_IF_ERROR(
-            co_await update_standby_disk(repository, target, plan.backup_id, point, disks));
+        VARVE_CO_ASSIGN_OR_RETURN(
+            const DiskPosition position,
+            co_await update_standby_disk(repository, target, plan.backup_id, point));
         const TargetDisks::value_type* image = find_restored_image(plan, disks, point);
-        co_return co_await target.publish_disk(get_standby_name(plan.backup_id, point),
+        co_return co_await target.publish_disk(get_standby_name(plan.backup_id, point), position,
                                                point.disk(), make_tag(plan.backup_id, point),
                                                image != nullptr ? image->second.id : 0);
       });

@@ -36,8 +36,8 @@ Result<RestorePlan> plan_group_restore(const BackupState& state, std::string nam
 // groups. A disk that has changed since an earlier call restored it is left as it is, and fails.
 Task<Status> run_restore(Repository& repository, Target& target, RestorePlan plan);
 
-// Brings the standby's staging disks to state, by applying only the changed blocks. Only one
-// process may update a standby at a time, and state must not be older than that of the last call.
+// Brings the standby's staging disks to state, by applying only the changed blocks. A disk
+// that is newer than state, or that another process has changed, is written again in full.
 Task<Status> update_standby(Repository& repository, Target& target, const BackupState& state);
 // Updates the standby's disks of plan, and creates the real ones from them, as run_restore does.
 Task<Status> promote_disks(Repository& repository, Target& target, RestorePlan plan);

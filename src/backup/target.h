@@ -21,8 +21,6 @@ struct RestoreTag {
 // Identifies the contents of a disk of the target. The sequence is zero until the disk is written,
 // resized or rewound. After an accepted loss, another disk can have its name and its labels.
 struct DiskPosition {
-  bool operator==(const DiskPosition&) const = default;
-
   uint64_t id = 0;
   uint64_t last_sequence = 0;
 };
@@ -40,6 +38,7 @@ struct TargetDisk {
   uint64_t id = 0;
   bool is_tag_trusted = true;  // False if a token can have written it.
   std::optional<StandbyProgress> progress = {};
+  uint64_t last_sequence = 0;  // Not set in a listing.
 };
 
 // Calls may be concurrent.
@@ -60,7 +59,7 @@ class Target {
 
   // Returns the live disks and images of all projects, by name, without the temporary ones.
   virtual Task<Result<std::map<std::string, TargetDisk>>> list_disks() = 0;
-  virtual Task<Result<DiskPosition>> read_position(std::string name) = 0;
+  virtual Task<Result<TargetDisk>> read_disk(std::string name) = 0;
   // Returns a new name for the temporary staging disk of a disk with disk_name.
   virtual std::string make_temporary_name(std::string_view disk_name) const = 0;
   // The cluster hides a temporary disk, and purges it when it has been abandoned.
@@ -72,12 +71,16 @@ class Target {
   virtual Task<Status> grow_disk(std::string name, uint64_t size_bytes) = 0;
   virtual Task<Status> set_tag(std::string name, RestoreTag tag, StandbyProgress progress) = 0;
   virtual Task<Status> delete_disk(std::string name) = 0;
-  virtual Task<Result<std::unique_ptr<DiskWriter>>> open_disk(std::string name) = 0;
+  // The writer increments sent_write_count for each request that may take a sequence number, also
+  // for a repeated one.
+  virtual Task<Result<std::unique_ptr<DiskWriter>>> open_disk(std::string name,
+                                                              uint64_t& sent_write_count) = 0;
 
   // Atomically creates disk, with its settings and tag, from the contents of the staging disk,
-  // whatever its project's quota. image_id is the target's id of its image, or zero.
-  virtual Task<Status> publish_disk(std::string staging_name, format::Disk disk, RestoreTag tag,
-                                    uint64_t image_id) = 0;
+  // whatever its project's quota. image_id is the target's id of its image, or zero. Without
+  // position, it uses the latest contents.
+  virtual Task<Status> publish_disk(std::string staging_name, std::optional<DiskPosition> position,
+                                    format::Disk disk, RestoreTag tag, uint64_t image_id) = 0;
   // Each succeeds if its result already exists.
   virtual Task<Status> create_project(std::string name) = 0;
   // Completes a group that has only some of the disks.

@@ -188,8 +188,10 @@ class MemoryTarget : public Target {
     }
     co_return listing;
   }
-  Task<Result<DiskPosition>> read_position(std::string name) override {
-    co_return DiskPosition{disks.at(name).id, disks.at(name).last_sequence};
+  Task<Result<TargetDisk>> read_disk(std::string name) override {
+    VARVE_CO_ASSIGN_OR_RETURN(const Disk* disk, co_await find_disk(name));
+    co_return TargetDisk{disk->contents.size(), disk->tag,      disk->id,
+                         disk->is_tag_trusted,  disk->progress, disk->last_sequence};
   }
   std::string make_temporary_name(std::string_view disk_name) const override {
     return fmt::format("restore-{}", disk_name);
@@ -205,27 +207,35 @@ class MemoryTarget : public Target {
     co_return add_disk(name, {std::move(contents), {}, true});
   }
   Task<Status> grow_disk(std::string name, uint64_t size_bytes) override {
-    disks.at(name).contents.resize(size_bytes);
+    VARVE_CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_disk(name));
+    disk->contents.resize(size_bytes);
+    ++disk->last_sequence;
     co_return Status();
   }
   Task<Status> set_tag(std::string name, RestoreTag tag, StandbyProgress progress) override {
-    disks.at(name).tag = tag;
-    disks.at(name).progress = progress;
+    VARVE_CO_ASSIGN_OR_RETURN(Disk * disk, co_await find_disk(name));
+    disk->tag = tag;
+    disk->progress = progress;
     co_return Status();
   }
   Task<Status> delete_disk(std::string name) override {
+    VARVE_CO_RETURN_IF_ERROR(co_await find_disk(name));
     disks.erase(name);
     co_return Status();
   }
-  Task<Result<std::unique_ptr<DiskWriter>>> open_disk(std::string name) override {
-    co_return std::make_unique<Writer>(*this, disks.at(name).contents);
+  Task<Result<std::unique_ptr<DiskWriter>>> open_disk(std::string name,
+                                                      uint64_t& sent_write_count) override {
+    co_return std::make_unique<Writer>(*this, std::move(name), sent_write_count);
   }
-  Task<Status> publish_disk(std::string staging_name, format::Disk disk, RestoreTag tag,
-                            uint64_t image_id) override {
-    co_return add_disk(disk.name(), {.contents = disks.at(staging_name).contents,
-                                     .tag = tag,
-                                     .description = disk,
-                                     .image_id = image_id});
+  Task<Status> publish_disk(std::string staging_name, std::optional<DiskPosition> position,
+                            format::Disk disk, RestoreTag tag, uint64_t image_id) override {
+    VARVE_CO_ASSIGN_OR_RETURN(const Disk* source, co_await find_disk(staging_name));
+    if (position &&
+        (position->id != source->id || position->last_sequence != source->last_sequence))
+      co_return absl::OutOfRangeError("the model has no past states");
+    co_return add_disk(
+        disk.name(),
+        {.contents = source->contents, .tag = tag, .description = disk, .image_id = image_id});
   }
   Task<Status> create_project(std::string name) override {
     projects.try_emplace(name);
@@ -244,14 +254,20 @@ class MemoryTarget : public Target {
   std::map<std::string, std::vector<std::string>> groups;
   std::map<std::string, format::Project> projects;
   uint64_t written_bytes = 0;
+  std::function<Duration()> draw_delay;  // If it is set, it delays each request for one disk.
 
  private:
   struct Writer : DiskWriter {
-    Writer(MemoryTarget& owner, std::string& bytes) : target(owner), contents(bytes) {}
+    Writer(MemoryTarget& owner, std::string disk_name, uint64_t& count)
+        : target(owner), name(std::move(disk_name)), sent_write_count(count) {}
 
     Task<Status> write_bytes(uint64_t offset, Buffer bytes) override {
+      ++sent_write_count;
+      VARVE_CO_ASSIGN_OR_RETURN(Disk * disk, co_await target.find_disk(name));
+      std::string& contents = disk->contents;
       if (offset + bytes.size() > contents.size()) co_return absl::OutOfRangeError("past the end");
       contents.replace(offset, bytes.size(), to_string_view(bytes));
+      ++disk->last_sequence;
       target.written_bytes += bytes.size();
       co_return Status();
     }
@@ -261,8 +277,16 @@ class MemoryTarget : public Target {
     Task<> close_disk() override { co_return; }
 
     MemoryTarget& target;
-    std::string& contents;
+    std::string name;
+    uint64_t& sent_write_count;
   };
+
+  Task<Result<Disk*>> find_disk(std::string name) {
+    if (draw_delay) co_await sleep_for(draw_delay());
+    const auto disk = disks.find(name);
+    if (disk == disks.end()) co_return absl::NotFoundError(name);
+    co_return &disk->second;
+  }
 
   Status add_disk(const std::string& name, Disk disk) {
     disk.id = ++disk_count_;

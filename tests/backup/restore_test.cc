@@ -1,5 +1,6 @@
 #include "backup/backup_fixture.h"
 #include "base/parse.h"
+#include "runtime/combinators.h"
 #include "support/status_matchers.h"
 
 namespace varve::backup {
@@ -280,6 +281,33 @@ TEST(StandbyTest, RewritesTheCloneThatReplacesASealedDisk) {
     clone.contents[0] ^= 1;
     EXPECT_OK(standby.promote_and_check());
   }
+}
+
+TEST(StandbyTest, ConcurrentFollowersPublishNoWrongDisk) {
+  expect_rule_is_necessary("backup.standby_counts_its_writes", "wrong contents", [] {
+    for (uint64_t seed = 1; seed <= 300; ++seed) {
+      BackupFixture fixture(seed);
+      MemorySource::Disk& disk = fixture.add_filled_disk("disk", 8);
+      std::vector<BackupState> states;
+      for (int count = 0; count < 3; ++count) {
+        for (const uint64_t address : {0, 2, 4}) fixture.write_block(disk, address);
+        VARVE_RETURN_IF_ERROR(fixture.run_round());
+        states.push_back(fixture.read_state().value());
+      }
+      Repository repository(fixture.bucket, BackupFixture::key);
+      MemoryTarget target;
+      VARVE_RETURN_IF_ERROR(fixture.simulator.run(update_standby(repository, target, states[0])));
+      target.draw_delay = [&] { return fixture.random.draw_one_of<Duration>({1ms, 50ms, 500ms}); };
+      std::vector<Task<Status>> tasks;
+      tasks.push_back(update_standby(repository, target, states[1]));
+      tasks.push_back(seed % 2 == 0 ? update_standby(repository, target, states[2])
+                                    : promote_standby(repository, target, states[2]));
+      fixture.simulator.run(wait_for_all(std::move(tasks)));
+      VARVE_RETURN_IF_ERROR(fixture.simulator.run(promote_standby(repository, target, states[2])));
+      VARVE_RETURN_IF_ERROR(fixture.check_target(target, states[2]));
+    }
+    return Status();
+  });
 }
 
 TEST(StandbyTest, ARepeatedPromotionRefusesAChangedDisk) {

@@ -130,7 +130,8 @@ def test_standby_follows_and_its_promotion_ends_the_backup(server, tmp_path, sta
     for _ in range(2):
         standby.run("backup", "promote", config)
     assert follower.wait(TIMEOUT) == 0
-    assert "written again" not in (standby.scratch_directory / "follower.log").read_text()
+    log = (standby.scratch_directory / "follower.log").read_text()
+    assert "written again" not in log and "another process" not in log
     assert [disk["name"] for disk in standby.run_json("disk", "list")] == ["web"]
     assert read_disk(standby, "web") == contents
     change_disk(source, "web", 3)

@@ -132,6 +132,24 @@ def test_token_reaches_no_standby_disk_and_no_backup_saves_one(server, tmp_path,
     assert read_disk(standby, "acme/db") == contents
 
 
+def test_standby_keeps_its_disk_through_large_writes_and_a_growth(server, tmp_path, clusters):
+    source, standby = clusters
+    source.create_disk("web", "3G")
+    config = save_source(server, tmp_path, source)
+    standby.spawn("follower", "backup", "restore", config, "--follow")
+    log_path = standby.scratch_directory / "follower.log"
+    wait_until(lambda: "reached" in log_path.read_text(), "the first point was applied")
+    [disk] = standby.run_json("disk", "list")
+    with NbdClient(source.nodes[1].address, "web") as client:
+        for offset in range(0, 16 * MEBIBYTE, MEBIBYTE):
+            client.write(offset, os.urandom(MEBIBYTE))
+    source.run("disk", "resize", "web", "--size", "4G")
+    source.run("backup", "run", config, "--once")
+    wait_until(lambda: log_path.read_text().count("reached") == 2, "the second point was applied")
+    assert "level=error" not in log_path.read_text()
+    assert [entry["id"] for entry in standby.run_json("disk", "list")] == [disk["id"]]
+
+
 def test_repeated_restore_completes_a_group_and_ignores_labels(server, tmp_path, clusters):
     source, target = clusters
     for name in ("sys", "wal", "used"):

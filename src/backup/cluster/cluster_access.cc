@@ -70,12 +70,14 @@ Task<Result<uint64_t>> ExportConnection::open_export() {
   co_return client->get_info().size_bytes;
 }
 
-Task<Result<nbd::NbdReply>> ExportConnection::send_request(nbd::NbdRequest request) {
+Task<Result<nbd::NbdReply>> ExportConnection::send_request(nbd::NbdRequest request,
+                                                           uint64_t* sent_count) {
   for (int failure_count = 1;; ++failure_count) {
     VARVE_CO_ASSIGN_OR_RETURN(const auto client, co_await get_client());
     std::optional<Result<nbd::NbdReply>> reply;
     Condition has_reply;
     TaskGroup tasks;
+    if (sent_count != nullptr) ++*sent_count;
     tasks.spawn(store_result(client->call(request), reply, has_reply));
     while (!reply) {
       const uint64_t former_reply_count = reply_count_;

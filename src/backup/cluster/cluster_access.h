@@ -30,7 +30,8 @@ class ExportConnection {
 
   // Returns the size of the export.
   Task<Result<uint64_t>> open_export();
-  Task<Result<nbd::NbdReply>> send_request(nbd::NbdRequest request);
+  // Each attempt increments sent_count, unless that is null.
+  Task<Result<nbd::NbdReply>> send_request(nbd::NbdRequest request, uint64_t* sent_count = nullptr);
   Task<> close_export();
 
  private:

@@ -5,6 +5,7 @@
 
 #include "base/project_name.h"
 #include "base/staging_name.h"
+#include "disk/catalog/disk_point.h"
 #include "disk/catalog/labels.h"
 
 namespace varve::backup {
@@ -57,14 +58,15 @@ TargetDisk convert_disk(const admin::Disk& source) {
 
 class ExportWriter : public DiskWriter {
  public:
-  ExportWriter(ClusterAccess cluster, const std::string& name)
-      : connection_(std::move(cluster), name, name) {}
+  ExportWriter(ClusterAccess cluster, const std::string& name, uint64_t& sent_write_count)
+      : connection_(std::move(cluster), name, name), sent_write_count_(sent_write_count) {}
 
   Task<Status> write_bytes(uint64_t offset, Buffer bytes) override {
     co_return (co_await connection_.send_request({.command = nbd::NbdCommand::write,
                                                   .offset = offset,
                                                   .length = static_cast<uint32_t>(bytes.size()),
-                                                  .payload = bytes}))
+                                                  .payload = bytes},
+                                                 &sent_write_count_))
         .status();
   }
 
@@ -74,7 +76,8 @@ class ExportWriter : public DiskWriter {
       VARVE_CO_RETURN_IF_ERROR(
           co_await connection_.send_request({.command = nbd::NbdCommand::write_zeroes,
                                              .offset = range.offset + done,
-                                             .length = length}));
+                                             .length = length},
+                                            &sent_write_count_));
     }
     co_return Status();
   }
@@ -83,6 +86,7 @@ class ExportWriter : public DiskWriter {
 
  private:
   ExportConnection connection_;
+  uint64_t& sent_write_count_;
 };
 
 }  // namespace
@@ -101,9 +105,13 @@ Task<Result<std::map<std::string, TargetDisk>>> ClusterTarget::list_disks() {
   co_return disks;
 }
 
-Task<Result<DiskPosition>> ClusterTarget::read_position(std::string name) {
+Task<Result<TargetDisk>> ClusterTarget::read_disk(std::string name) {
   VARVE_CO_ASSIGN_OR_RETURN(const auto details, co_await cluster_.admin.describe_disk(name));
-  co_return DiskPosition{details.disk().id(), details.last_sequence()};
+  if (details.disk().has_deleted_at_ns())
+    co_return make_error(StatusCode::kNotFound, "disk '{}' has been deleted", name);
+  TargetDisk disk = convert_disk(details.disk());
+  disk.last_sequence = details.last_sequence();
+  co_return disk;
 }
 
 std::string ClusterTarget::make_temporary_name(std::string_view disk_name) const {
@@ -162,15 +170,21 @@ Task<Status> ClusterTarget::delete_disk(std::string name) {
   return apply_change(std::move(change));
 }
 
-Task<Result<std::unique_ptr<DiskWriter>>> ClusterTarget::open_disk(std::string name) {
-  co_return std::make_unique<ExportWriter>(cluster_, name);
+Task<Result<std::unique_ptr<DiskWriter>>> ClusterTarget::open_disk(std::string name,
+                                                                   uint64_t& sent_write_count) {
+  co_return std::make_unique<ExportWriter>(cluster_, name, sent_write_count);
 }
 
-Task<Status> ClusterTarget::publish_disk(std::string staging_name, format::Disk disk,
+Task<Status> ClusterTarget::publish_disk(std::string staging_name,
+                                         std::optional<DiskPosition> position, format::Disk disk,
                                          RestoreTag tag, uint64_t image_id) {
   admin::Change creation;
   admin::NewDisk& clone = *creation.mutable_create_disks()->add_disks();
   clone.set_name(disk.name());
+  if (position) {
+    staging_name = disk::format_qualified_name(staging_name, position->id);
+    clone.mutable_version()->mutable_point()->set_sequence(position->last_sequence);
+  }
   clone.mutable_version()->set_name(std::move(staging_name));
   if (disk.retention_ns() != 0) clone.set_retention_ns(disk.retention_ns());
   clone.set_is_shared(disk.is_shared());
