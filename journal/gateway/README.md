@@ -34,6 +34,7 @@ Generated by `scripts/index-journal`.
 | [A client without a gateway hangs with its node](bugs/direct-client-hangs.md) | 2027-01-09 | limit |
 | [Frequent gateway restarts starve a slow request](bugs/gateway-restarts-starve-request.md) | 2027-01-09 | limit |
 | [Large writes starved on a saturated gateway that restarts](bugs/partial-payloads-under-gateway-restarts.md) | 2027-01-09 | limit |
+| [A VM that is paused while its gateway is down saves a state that cannot be loaded](bugs/paused-vm-saves-an-unloadable-state.md) | 2027-01-10 | limit |
 | [A process could not open a new disk with a deleted disk's name](bugs/recreated-disk-gets-old-attachment.md) | 2027-01-09 | limit |
 | [A refusal of the retry timeout can last until QEMU exits](bugs/refusal-outlasts-retry-timeout.md) | 2027-01-09 | limit |
 | [A legacy virtio driver got no disk](bugs/any-layout-is-refused.md) | 2027-01-10 | fixed |

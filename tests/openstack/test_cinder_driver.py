@@ -197,6 +197,36 @@ def test_one_of_a_hosts_servers_is_fenced_alone(tenant, shared_volume):
     assert list_attachment_ids(tenant, shared_volume) == expected_ids
 
 
+def test_server_whose_detachment_has_failed_stays_a_user(tenant, shared_volume):
+    kept_row = tenant.connect_attachment(shared_volume)
+    expected_ids = list_attachment_ids(tenant, shared_volume)
+    row = tenant.connect_attachment(shared_volume)
+    with (mock.patch.object(varve.ProjectClient, "list_attachments",
+                            side_effect=varve.UnavailableError),
+          pytest.raises(exception.VolumeBackendAPIException)):
+        tenant.terminate_connection(shared_volume, kept_row)
+    tenant.terminate_connection(shared_volume, row)
+    assert list_attachment_ids(tenant, shared_volume) == expected_ids
+
+
+def test_forced_detachment_that_identifies_no_server_is_refused(tenant, shared_volume):
+    for _ in range(2):
+        tenant.connect_attachment(shared_volume)
+    with pytest.raises(exception.InvalidInput, match="does not identify a server"):
+        tenant.driver.terminate_connection(shared_volume, {"host": "compute-1"}, force=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Cinder calls no driver afterwards")
+def test_creation_that_fails_for_good_leaves_no_disk(tenant):
+    volume = tenant.create_volume_row()
+    with (mock.patch.object(VarveDriver, "_join_group", side_effect=varve.UnavailableError),
+          pytest.raises(exception.VolumeBackendAPIException)):
+        tenant.driver.create_volume(volume)
+    volume.host = None
+    tenant.driver.delete_volume(volume)
+    assert not list(tenant.project.list_disks())
+
+
 def test_one_of_a_hosts_servers_is_fenced_alone_after_a_restore(tenant, shared_volume):
     rows = [tenant.connect_attachment(shared_volume) for _ in range(2)]
     tenant.project.restore_disk(shared_volume.name, sequence=0, in_place=True, force=True)
@@ -248,14 +278,15 @@ def test_connection_of_an_earlier_release_takes_no_newer_attachment(tenant, shar
 
 def test_destination_of_a_migration_gets_the_newest_attachment(tenant):
     volume = tenant.create_volume()
-    tenant.initialize_connection(volume, "compute-2")  # Cinder has timed out, and has no row.
+    # A failed migration has left this row.
+    tenant.reserve_attachment(volume, tenant.initialize_connection(volume, "compute-2"))
     tenant.connect_attachment(volume)
     for _ in range(2):
         data = tenant.driver.initialize_connection(volume, {"host": "compute-2"})["data"]
         attachments = tenant.project.list_attachments(volume.name)
         assert [entry["export_name"] for entry in attachments][2:] == [data["export_name"]]
-    data = tenant.driver.initialize_connection(volume, {"host": "compute-1"})["data"]
-    assert data["export_name"] == attachments[1]["export_name"]
+    tenant.initialize_connection(volume, "compute-1")
+    assert attachments[1] in tenant.project.list_attachments(volume.name)
 
 
 def test_cleanup_of_a_rescheduled_creation_keeps_the_disk_of_the_next_attempt(tenant):

@@ -12,4 +12,4 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Tests.** `test_cleanup_of_a_rescheduled_creation_keeps_the_disk_of_the_next_attempt`.
 
-**Cost.** A disk stays behind if the next attempt is in another cluster.
+**Cost.** A disk stays behind if no later attempt in that cluster succeeds, as a model testing this fix showed: `test_creation_that_fails_for_good_leaves_no_disk` is expected to fail. It has no tenant's data, and the old bug lost data, so the fix stays. Left to try: a deletion that compares a label of its own attempt.

@@ -391,7 +391,7 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
                 "retype it to a type with the extra spec multiattach")
         token = self._ensure_lookup_token(disk.project)
         with self._lock_users(volume) as users:
-            attachment = disk.attach_host(connector["host"], users.has_host(connector["host"]))
+            attachment = disk.attach_host(connector["host"])
             if is_shared:
                 connector[_ATTACHMENT_KEY] = attachment.get("first_id", attachment["id"])
             users.add_user(connector)
@@ -421,12 +421,21 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
         """Returns whether another of Cinder's attachments still uses the host's connection."""
         with self._lock_users(volume) as users:
             disk = self._locate_disk(volume)
-            if connector and users.remove_user(connector):
-                if _ATTACHMENT_KEY in connector:
-                    disk.delete_attachment(connector[_ATTACHMENT_KEY])
-                return True
-            disk.detach_host(connector["host"] if connector else None)
-        return False
+            if not connector:
+                disk.detach_host(None)
+                return False
+            has_other_user = users.has_other_user(connector)
+            if not has_other_user:
+                disk.detach_host(connector["host"])
+            elif _ATTACHMENT_KEY in connector:
+                disk.delete_attachment(connector[_ATTACHMENT_KEY])
+            elif kwargs.get("force"):
+                raise exception.InvalidInput(
+                    reason=f"the connector does not identify a server of host={connector['host']} "
+                    f"that uses volume_id={volume.id}; delete that server's attachment, or omit "
+                    "the connector to fence all servers")
+            users.remove_user(connector)
+        return has_other_user
 
     @contextlib.contextmanager
     def _lock_users(self, volume: Any) -> Iterator[ConnectionUsers]:

@@ -32,9 +32,6 @@ class ConnectionUsers:
                 row.connector = {**row.connector, _ID_KEY: uuid.uuid4().hex}
                 row.save()
 
-    def has_host(self, host: str) -> bool:
-        return any(row.connector and row.connector.get("host") == host for row in self._rows)
-
     def add_user(self, connector: MutableMapping[str, Any]) -> None:
         """Cinder then stores connector, with its id, in one of the rows."""
         connection_id = connector[_ID_KEY] = uuid.uuid4().hex
@@ -43,11 +40,14 @@ class ConnectionUsers:
                 self._store.insert_driver_initiator_data(
                     self._volume_id, f"{connection_id}:{row.id}", connector["host"])
 
-    def remove_user(self, connector: Mapping[str, Any]) -> bool:
-        """Returns whether the connector's host has another user."""
+    def remove_user(self, connector: Mapping[str, Any]) -> None:
+        """Follows the fencing, since Cinder keeps an attachment whose detachment has failed."""
+        if _ID_KEY in connector:
+            self._store.insert_driver_initiator_data(self._volume_id, connector[_ID_KEY], _ENDED)
+
+    def has_other_user(self, connector: Mapping[str, Any]) -> bool:
+        """Whether the connector's host has another user."""
         connection_id = connector.get(_ID_KEY)
-        if connection_id:
-            self._store.insert_driver_initiator_data(self._volume_id, connection_id, _ENDED)
         records = {entry["key"]: entry["value"]
                    for entry in self._store.get_driver_initiator_data(self._volume_id)}
         hosts_by_id = {row.connector.get(_ID_KEY, row.id): row.connector.get("host")
@@ -58,6 +58,7 @@ class ConnectionUsers:
             if row_id in reserved_row_ids:
                 hosts_by_id[begun_id] = host
         user_count = sum(1 for user_id, host in hosts_by_id.items()
-                         if host == connector["host"] and user_id not in records)
+                         if host == connector["host"] and user_id not in records
+                         and user_id != connection_id)
         # A connector without an id, as in a forced detachment, stands for any one of the users.
         return user_count > (0 if connection_id else 1)

@@ -35,16 +35,14 @@ class DiskHandle:
                                  add_labels={COPY_SEQUENCE_LABEL: str(disk["last_sequence"])})
         return disk["last_sequence"]
 
-    def attach_host(self, host: str, has_user: bool = False) -> Attachment:
-        """has_user says that a server of host may be using its attachment."""
+    def attach_host(self, host: str) -> Attachment:
         attachments = [attachment for attachment in self.project.list_attachments(self.name)
                        if attachment["state"] == "valid"]
         # On a shared disk, each user gets its own, so that it can be fenced alone.
         is_shared = self.project.get_disk(self.name)["shared"]
         # The first write on a newer attachment would revoke an older one that was left over.
-        for attachment in reversed(attachments if has_user else attachments[-1:]):
-            if attachment["host"] == host and not is_shared:
-                return attachment
+        if attachments and attachments[-1]["host"] == host and not is_shared:
+            return attachments[-1]
         # Cinder attaches an unshared volume to a second host only to move its instance. The first
         # write there revokes the source's attachment, which stays valid if the move fails earlier.
         created = self.project.create_attachment(self.name, host,
