@@ -39,6 +39,11 @@ Result<admin::ChangeResponse> get_recorded_outcome(const admin::AuditRecord& rec
   return Status(static_cast<StatusCode>(record.status_code()), record.status_message());
 }
 
+void log_outcome(const admin::AuditRecord& record, const Status& outcome) {
+  spdlog::info("event=audit peer={} change=\"{}\" result=\"{}\"", record.peer_name(),
+               record.description(), outcome);
+}
+
 void set_recorded_outcome(admin::AuditRecord& record,
                           const Result<admin::ChangeResponse>& outcome) {
   record.set_is_finished(true);
@@ -177,13 +182,16 @@ Task<Result<admin::ChangeResponse>> ChangeJournal::apply_once(admin::AuditRecord
   }
   if (absl::IsUnavailable(outcome.status()) && !record.records_effect())
     outcome = make_unknown_outcome(record, std::string(outcome.status().message()));
-  spdlog::info("event=audit peer={} change=\"{}\" result=\"{}\"", record.peer_name(),
-               record.description(), outcome.status());
+  log_outcome(record, outcome.status());
   // A delayed request or transaction of the change can be applied until the record is finished.
   VersionedRecord claimed{std::move(record), revision};
   VARVE_CO_ASSIGN_OR_RETURN(const VersionedRecord finished,
                             co_await finish_record(std::move(claimed), outcome));
-  co_return outcome.ok() ? outcome : get_recorded_outcome(finished.value);
+  if (outcome.ok()) co_return outcome;
+  Result<admin::ChangeResponse> recorded_outcome = get_recorded_outcome(finished.value);
+  if (recorded_outcome.status() != outcome.status())
+    log_outcome(finished.value, recorded_outcome.status());
+  co_return recorded_outcome;
 }
 
 Task<Status> ChangeJournal::wait_for_loss_of_etcd() {

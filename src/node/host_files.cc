@@ -1,6 +1,7 @@
 #include "node/host_files.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -76,6 +77,11 @@ Result<std::string> read_text(int descriptor, const Path& path) {
   // A pipe has no size.
   for (std::array<char, 4096> chunk; contents.size() <= max_text_file_size;) {
     const ssize_t size = read(descriptor, chunk.data(), chunk.size());
+    if (size < 0 && (errno == EAGAIN || errno == EINTR)) {
+      // An inherited descriptor can be nonblocking.
+      pollfd request{.fd = descriptor, .events = POLLIN};
+      if (poll(&request, 1, -1) >= 0 || errno == EINTR) continue;
+    }
     if (size < 0) return make_errno_error("read", path);
     if (size == 0) return contents;
     contents.append(chunk.data(), size);

@@ -1,9 +1,11 @@
 """Commands read exactly the input that they are given, and keep the attributes of their output."""
 
+import os
+import select
 import socket
 import subprocess
 
-from local_cluster import BINARY, MEBIBYTE, TIMEOUT
+from local_cluster import BINARY, MEBIBYTE, TIMEOUT, wait_until
 
 
 def test_restore_list_is_read_from_the_descriptor_of_standard_input(cluster, tmp_path):
@@ -24,6 +26,19 @@ def test_restore_list_is_read_from_the_descriptor_of_standard_input(cluster, tmp
         restore_from(receiver)
     assert cluster.get_disk_info("skipped")["last_sequence"] == 0
     assert cluster.get_disk_info("listed")["last_sequence"] == 2
+
+
+def test_restore_list_is_awaited_on_a_nonblocking_pipe(cluster):
+    cluster.create_disk("web", MEBIBYTE)
+    receiver, sender = os.pipe2(os.O_NONBLOCK)
+    with subprocess.Popen([BINARY, "disk", "restore-many", "-", "--in-place"], stdin=receiver,
+                          env=cluster.environment) as command:
+        with open(receiver, "rb"), open(sender, "wb", buffering=0) as pipe:
+            for byte in b"web@0\n":
+                pipe.write(bytes([byte]))
+                wait_until(lambda: not select.select([receiver], [], [], 0)[0], "the byte was read")
+        assert command.wait(TIMEOUT) == 0
+    assert cluster.get_disk_info("web")["last_sequence"] == 1
 
 
 def test_export_keeps_the_mode_of_the_file_that_it_replaces(cluster, tmp_path):

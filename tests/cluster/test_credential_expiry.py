@@ -86,3 +86,20 @@ def test_reader_that_returns_to_a_deleted_image_under_a_client_credential_fails(
             cluster.run("disk", "reconnect", "base", "--gateway", address)
         with pytest.raises(NbdError, match="not granted"):
             NbdClient(address, "base")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
+                   reason="a gateway takes a refused join for a revoked attachment")
+def test_gateway_whose_credential_has_expired_opens_no_further_connection(tmp_path):
+    with SecuredCluster() as cluster:
+        cluster.start()
+        bundle = cluster.issue_client("vm")
+        cluster.create_disk("disk", MEBIBYTE)
+        cluster.run("client", "grant", "vm", "disk")
+        expiry_time = shorten_certificate(cluster, bundle, tmp_path)
+        address = cluster.start_gateway("--cluster", bundle)
+        with NbdClient(address, "disk") as client:
+            client.write(0, b"old")
+            time.sleep(max(0, expiry_time + 1 - time.time()))
+            with pytest.raises(NbdError, match="expired"), NbdClient(address, "disk"):
+                pass

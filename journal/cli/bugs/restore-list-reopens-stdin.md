@@ -6,8 +6,8 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Cause.** It opened `/dev/stdin`.
 
-**Fix.** It reads descriptor 0.
+**Fix.** It reads descriptor 0. A model testing that fix found that it failed on a nonblocking pipe, so it also polls.
 
-**Test.** `test_restore_list_is_read_from_the_descriptor_of_standard_input`.
+**Test.** `test_restore_list_is_read_from_the_descriptor_of_standard_input`, `test_restore_list_is_awaited_on_a_nonblocking_pipe`.
 
 **Cost.** None.
