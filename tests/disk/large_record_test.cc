@@ -10,7 +10,7 @@
 namespace varve::disk {
 namespace {
 
-constexpr size_t disk_count = 140;
+constexpr size_t disk_count = 200;
 const std::string text(block_size, 't');
 
 std::string get_name(size_t index) { return fmt::format("disk-{}", index); }
@@ -27,7 +27,8 @@ class LargeRecordCluster : public DiskCluster {
       for (size_t label_index = 0; label_index < label_count; ++label_index) {
         Label& label = *disk.settings.mutable_label_list()->add_labels();
         label.set_key(fmt::format("{:0128}", label_index));
-        label.set_value(std::string(256, 'v'));
+        // Twice the limit of a value, which stands in for the maximum of named attachments.
+        label.set_value(std::string(512, 'v'));
       }
       creations.push_back(get_admin().create_disk(std::move(disk)));
     }
