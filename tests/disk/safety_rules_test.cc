@@ -57,12 +57,13 @@ Status check_no_stale_read(DiskCluster& cluster, TestClient client) {
 
 TEST(DiskSafetyRulesTest, TableHeadCountsOnlyUnderTheCurrentEpoch) {
   expect_rule_is_necessary(
-      "disk.table_head_needs_current_epoch", "continues with sequence=2 after sequence=0",
-      []() -> Status {
+      "disk.table_head_needs_current_epoch", "differs from the expected", []() -> Status {
         DiskCluster cluster;
         VARVE_RETURN_IF_ERROR(create_written_disk(cluster).status());
+        VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
         VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{2})));
         VARVE_RETURN_IF_ERROR(write_through_new_owner(cluster, 1));
+        VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
         VARVE_RETURN_IF_ERROR(cluster.run_admin(cluster.get_admin().move_disk("a", NodeId{1})));
         cluster.get_host(0).kill();
         return cluster.check_contents(2, "a", new_text);

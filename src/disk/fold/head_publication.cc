@@ -82,9 +82,12 @@ Buffer HeadPublication::encode_table() const {
   StreamTable table;
   for (const auto& [disk_id, disk] : stream_.disks) {
     const auto head = heads_.find(disk_id);
-    table.set_head(
-        disk_id, disk->get_epoch(),
-        head == heads_.end() ? disk->history->get_head_hash() : head->second.update->head_hash);
+    // The disk may have been handed over, and have returned, since this fold selected it.
+    const bool has_new_head =
+        head != heads_.end() &&
+        (head->second.disk == disk || !is_rule_enforced("disk.returned_disk_keeps_its_head"));
+    table.set_head(disk_id, disk->get_epoch(),
+                   has_new_head ? head->second.update->head_hash : disk->history->get_head_hash());
   }
   return table.encode();
 }

@@ -127,7 +127,7 @@ class DiskAttachment final : public ReadingAttachment {
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
            stream_.context.runtime.get_monotonic_time() >= stream_.next_stored_write_time &&
            !get_store().is_full() && !history_restriction_.refuses_writes &&
-           !disk_.attachments.is_fenced(rank_);
+           !disk_.attachments.is_fenced(rank_) && !disk_.admission.awaits_handover;
   }
 
   Task<Buffer> store_payload(Buffer payload) override {
@@ -164,7 +164,7 @@ class DiskAttachment final : public ReadingAttachment {
                                             ByteRange::from_length(request.offset, request.length));
     // A cycle that began during the put has neither seen its blocks nor had this entry marked.
     const bool has_reference =
-        !request.reference.empty() &&
+        !request.reference.empty() && !disk_.admission.awaits_handover &&
         (get_reference_header(request.reference).gc_epoch == stream_.gc_epoch ||
          !is_rule_enforced("disk.reference_needs_current_epoch"));
     const log::EntryHeader header{

@@ -47,7 +47,9 @@ bool DiskHandover::can_hand_over(const OwnedDisk& disk) const {
   const size_t detachment_count = disk.attachments.get_detachments().size();
   const bool is_logging = can_log_detachments(stream_);
   if (!is_logging && detachment_count > max_recorded_detachment_count) return false;
-  return (!disk.unfolded.empty() || (is_logging && detachment_count > 0)) &&
+  // Unlike a handover, a release would keep the disk closed until the running fold has ended.
+  return (!disk.unfolded.empty() || disk.is_head_changing() ||
+          (is_logging && detachment_count > 0)) &&
          (std::ranges::none_of(disk.unfolded.get_entries(), is_own_reference) ||
           !is_rule_enforced("disk.handover_excludes_references"));
 }
@@ -98,6 +100,10 @@ Task<> DiskHandover::commit_queued_requests() {
                                             : absl::AbortedError("the owner has been fenced"));
     }
     if (!is_committed) continue;
+    for (const Request& request : group) {
+      stream_.disks.erase(request.disk->get_id());
+      stream_.handed_over_disks.insert(request.disk);
+    }
     tasks_.spawn(remove_disks(group));
     tasks_.spawn(release_batches_after_next_fold(std::move(group)));
   }
@@ -173,7 +179,7 @@ Task<> DiskHandover::remove_disks(Group group) {
         co_await fold_pipeline_.wait_for_fold(MonotonicTime::max(), Priority::fold);
     if (!status.ok()) co_return;
   }
-  for (const Request& request : group) stream_.disks.erase(request.disk->get_id());
+  for (const Request& request : group) stream_.handed_over_disks.erase(request.disk);
 }
 
 }  // namespace varve::disk

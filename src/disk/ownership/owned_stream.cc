@@ -157,10 +157,9 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
     co_return make_error(StatusCode::kUnavailable, "this server thread already owns {} disks",
                          state_.disks.size());
   }
-  if (state_.disks.contains(disk->get_id())) {
-    fold_pipeline_.request_fold();
+  // The reply to the commit that gave the disk up has not arrived yet.
+  if (state_.disks.contains(disk->get_id()))
     co_return absl::AbortedError("the disk is still leaving this stream");
-  }
   ++acquiring_disk_count_;
   history_quota_.expect_disk();
   const absl::Cleanup end_acquisition = [this] { --acquiring_disk_count_; };

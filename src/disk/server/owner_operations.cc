@@ -1,5 +1,7 @@
 #include "disk/server/owner_operations.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 
 #include "base/parse.h"
@@ -192,39 +194,45 @@ class OwnerOperation {
     co_return Status();
   }
 
-  // A release blocks writes and closes the disk before its commit, so it must not begin during an
-  // outage. A comparison of the guard in that commit would be too late too.
+  // A release closes the disk before its commit, so it must not begin during an outage. A
+  // comparison of the guard in that commit would be too late too.
   Task<Status> check_release_can_commit() {
     if (!guard_.key.empty()) co_return co_await guard_.check_is_current(context_.meta);
     std::vector<std::string> keys{get_disk_key(disk_.get_id())};
     co_return (co_await context_.meta.get_current(std::move(keys))).status();
   }
 
-  Task<Status> release(const OwnerRequest::Release& request) {
+  Task<Status> check_release(OwnerRequest::Release::Condition condition) {
     VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
     if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
-    if (!stream_.get_handover().can_hand_over(disk_)) {
-      VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
-      VARVE_CO_RETURN_IF_ERROR(co_await check_release_can_commit());
+    if ((condition == OwnerRequest::Release::NOTHING_ATTACHED && !disk_.attachments.empty()) ||
+        (condition == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED &&
+         !disk_.attachments.are_all_resumable())) {
+      co_return absl::FailedPreconditionError(
+          "the disk has clients that would lose their connection");
+    }
+    co_return Status();
+  }
+
+  // Writes continue until the disk is closed. They add no reference, so after one wait for the fold
+  // the disk either has no unfolded entry, or only those that can be handed over.
+  Task<Status> release(const OwnerRequest::Release& request) {
+    VARVE_CO_RETURN_IF_ERROR(co_await check_release(request.condition()));
+    disk_.admission.awaits_handover = true;
+    const absl::Cleanup allow_references = [this] { disk_.admission.awaits_handover = false; };
+    if (!stream_.get_handover().can_hand_over(disk_) && !disk_.unfolded.empty()) {
+      VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
+      VARVE_CO_RETURN_IF_ERROR(co_await check_release(request.condition()));
     }
     if (!can_log_detachments(stream_.get_state()) &&
         disk_.attachments.get_detachments().size() > max_recorded_detachment_count) {
       stream_.get_fold_pipeline().request_fold();
       co_return absl::AbortedError("the disk has more detachments than its record can carry");
     }
-    if ((request.condition() == OwnerRequest::Release::NOTHING_ATTACHED &&
-         !disk_.attachments.empty()) ||
-        (request.condition() == OwnerRequest::Release::ONLY_GATEWAYS_ATTACHED &&
-         !disk_.attachments.are_all_resumable())) {
-      co_return absl::FailedPreconditionError(
-          "the disk has clients that would lose their connection");
-    }
-    // A writer may have detached during the fold.
-    if (!disk_.is_closed() && stream_.get_handover().can_hand_over(disk_)) {
+    if (stream_.get_handover().can_hand_over(disk_)) {
       co_return co_await stream_.get_handover().hand_over_disk(disk_,
                                                                NodeId{request.next_node_id()});
     }
-    if (disk_.is_closed()) co_return absl::AbortedError("the disk has left this server");
     DiskRecord record = disk_.record.value;
     record.set_next_node_id(request.next_node_id());
     co_return co_await stream_.release_disk(disk_, std::move(record));

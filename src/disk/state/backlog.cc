@@ -54,11 +54,15 @@ void Backlog::mark_durable(BatchNumber batch, MonotonicTime now) {
 }
 
 FoldCut Backlog::select_cut(uint64_t max_bytes, const std::set<DiskId>& blocked_disk_ids) const {
+  // The id of a closed disk may belong to a later epoch, whose entries these are not.
+  const auto has_open_disk = [](const Run& run) {
+    return run.disk != nullptr && !run.disk->is_closed();
+  };
   const auto is_batch_blocked = [&](size_t first_index) {
     const BatchNumber batch = runs_[first_index].batch;
     for (size_t index = first_index; index < runs_.size() && runs_[index].batch == batch; ++index) {
-      const OwnedDisk* const disk = runs_[index].disk;
-      if (disk != nullptr && blocked_disk_ids.contains(disk->get_id())) return true;
+      const Run& run = runs_[index];
+      if (has_open_disk(run) && blocked_disk_ids.contains(run.disk->get_id())) return true;
     }
     return false;
   };
@@ -68,7 +72,7 @@ FoldCut Backlog::select_cut(uint64_t max_bytes, const std::set<DiskId>& blocked_
     if (run.batch != cut.last_batch && (cut.bytes >= max_bytes || is_batch_blocked(cut.run_count)))
       break;
     cut.last_batch = run.batch;
-    if (run.disk != nullptr) cut.disks[run.disk->get_id()] = {run.disk, run.last_sequence};
+    if (has_open_disk(run)) cut.disks[run.disk->get_id()] = {run.disk, run.last_sequence};
     cut.bytes += run.bytes;
   }
   return cut;

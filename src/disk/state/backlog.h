@@ -31,8 +31,8 @@ struct FoldCut {
 };
 
 // The unfolded entries of one stream, in log order. Bytes are the memory that folding an entry
-// takes, in which a partial block counts as a whole one. A disk outlives its entries here, since it
-// is released only when they are folded.
+// takes, in which a partial block counts as a whole one. A disk outlives its entries here, even if
+// it is handed over. No cut names a closed disk.
 class Backlog {
  public:
   static constexpr uint64_t entry_overhead_bytes = 256;

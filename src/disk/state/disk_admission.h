@@ -14,7 +14,8 @@ struct DiskAdmission {
   Semaphore fragmented_read_mutex{1};
   uint64_t in_flight_bytes = 0;        // Sequenced and not yet durable, as the Backlog counts them.
   bool awaits_missing_object = false;  // See FoldFailure.
-  uint64_t finish_tag = 0;             // Of its last write in the fair queue.
+  bool awaits_handover = false;  // Its writes take the log, since a reference prevents a handover.
+  uint64_t finish_tag = 0;       // Of its last write in the fair queue.
   // It has used as much of the reserve as this exceeds the AdmissionController's reserve clock.
   uint64_t reserve_tag = 0;
   // The time at which the guaranteed rate has paid for all its writes.

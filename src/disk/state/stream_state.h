@@ -56,6 +56,9 @@ struct StreamState {
   // Of the stream that update_entry_copy is writing, which is no orphan.
   StreamId copy_stream_id{};
   std::map<DiskId, std::shared_ptr<OwnedDisk>> disks;
+  // Closed disks that have been handed over, while the backlog or the running fold refers to them.
+  // Meanwhile disks may have the same id again, under a later epoch.
+  std::set<std::shared_ptr<OwnedDisk>> handed_over_disks;
   std::map<DiskId, std::weak_ptr<SnapshotRateLimiter>> snapshot_rate_limiters;
   Backlog backlog;
   AdmissionController admission{context, *writer, backlog};

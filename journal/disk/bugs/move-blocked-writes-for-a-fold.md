@@ -1,0 +1,16 @@
+# A move blocked a busy disk until its thread's whole backlog was folded
+
+Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
+
+**Found by** a model testing the limits of a cluster.
+
+**Symptom.** The controller's balancing stalled disks with large writes for 10 to 26 s, without a fault.
+
+**Cause.** A disk with an unfolded reference cannot be handed over. Its release blocked its writes and waited for a fold, which takes the entries of all disks in order.
+
+**Fix.** During a release, the disk's writes go through the log and are never blocked. Once its references are folded, it is handed over.
+A disk without unfolded entries is handed over too if the running fold includes it, and a release checks its condition before it waits.
+
+**Tests.** `DiskWritesWhileItsReferencesAreFolded`, `RandomMovesNeitherStallNorLoseAWrite`.
+
+**Cost.** Until the move, the disk's large writes are written to the log as well, and the next owner folds them.
