@@ -4,6 +4,7 @@
 #include "runtime/combinators.h"
 #include "sim_harness/node_cluster.h"
 #include "sim_harness/simulation_log.h"
+#include "support/known_failure.h"
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 
@@ -58,7 +59,9 @@ class FullClusterSimulationTest : public testing::TestWithParam<Parameters> {
     VARVE_CO_ASSIGN_OR_RETURN(const auto client, co_await connect_to_disk(name));
     Status status;
     for (size_t index = 0; index < request_count && status.ok(); ++index) {
+      const Duration start_time = cluster_.get_time();
       status = (co_await client->call(make_request(index))).status();
+      max_latency_ = std::max(max_latency_, cluster_.get_time() - start_time);
     }
     co_await client->disconnect();
     co_return status;
@@ -169,6 +172,7 @@ class FullClusterSimulationTest : public testing::TestWithParam<Parameters> {
                        store_capacity_bytes};
   const Buffer kept_blocks_ = draw_bytes(write_size);
   int clone_count_ = 0;
+  Duration max_latency_{};
 };
 
 TEST_P(FullClusterSimulationTest, DeletionAndExpiryBringWritesBack) {
@@ -202,6 +206,18 @@ TEST_P(FullClusterSimulationTest, WritesWaitForCollection) {
   expect_rule_is_necessary("store.write_awaits_collection", "ENOSPC", [&] {
     const Status status = overwrite_disk(node_count * store_capacity_bytes / write_size);
     return absl::IsResourceExhausted(status) ? absl::UnknownError("a write got ENOSPC") : status;
+  });
+}
+
+// KI-66: writes stop at the limit until a cycle has freed space, instead of slowing down before it.
+TEST_P(FullClusterSimulationTest, NoWriteWaitsASecondForCollection) {
+  cluster_.run_for(10s);
+  ASSERT_OK(create_disk("large", 1s));
+  expect_known_failure("a write waited", [&]() -> Status {
+    VARVE_RETURN_IF_ERROR(overwrite_disk(node_count * store_capacity_bytes / write_size));
+    if (max_latency_ <= 1s) return {};
+    return make_error(StatusCode::kInternal, "a write waited for latency_ms={}",
+                      max_latency_ / 1ms);
   });
 }
 

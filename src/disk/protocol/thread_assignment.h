@@ -91,6 +91,21 @@ class ThreadAssignment {
     return best_index.value_or(choose_thread(disk_id));
   }
 
+  // Accounts for a write that exceeds its thread's share of the store's headroom. Fails if others
+  // are reserved, and the total would exceed max_total_bytes.
+  bool try_reserve_headroom(uint64_t bytes, uint64_t max_total_bytes) {
+    const std::scoped_lock lock(mutex_);
+    if (reserved_headroom_bytes_ > 0 && reserved_headroom_bytes_ + bytes > max_total_bytes)
+      return false;
+    reserved_headroom_bytes_ += bytes;
+    return true;
+  }
+
+  void release_headroom(uint64_t bytes) {
+    const std::scoped_lock lock(mutex_);
+    reserved_headroom_bytes_ -= bytes;
+  }
+
  private:
   std::vector<std::atomic<bool>> is_busy_;
   // As of the last report_load.
@@ -99,6 +114,7 @@ class ThreadAssignment {
   std::vector<std::atomic<size_t>> latest_disk_counts_;  // As of the last report of either kind.
   mutable std::mutex mutex_;
   std::vector<std::vector<DiskId>> disk_ids_;
+  uint64_t reserved_headroom_bytes_ = 0;
 };
 
 }  // namespace varve::disk

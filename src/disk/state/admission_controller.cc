@@ -50,7 +50,8 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
   const uint64_t cost = compute_write_cost(payload_size);
   const bool is_guaranteed = charge_guarantee(disk, cost);
   if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
-  if (context_.store.awaits_nodes_with_space()) return false;
+  if (context_.store.awaits_nodes_with_space() || exceeds_thread_headroom(payload_size))
+    return false;
   if (queue_.empty() && !is_pacing() &&
       backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) {
     if (std::exchange(used_reserve_bytes_, 0) > 0)
@@ -73,24 +74,50 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   const uint64_t cost = compute_write_cost(payload_size);
   const Duration guarantee_debt =
       disk.admission.guarantee_used_until - context_.runtime.get_monotonic_time();
-  WriteQueue::Entry entry(queue_, disk.admission, cost);
-  while (!entry.is_next() || !has_capacity(cost)) {
-    if (!entry.is_next() || !has_backlog_capacity()) {
-      co_await entry.may_proceed.wait();
+  std::optional<WriteQueue::Entry> entry(std::in_place, queue_, disk.admission, cost);
+  while (!entry->is_next() || !has_capacity(cost)) {
+    if (!entry->is_next() || !has_backlog_capacity()) {
+      co_await entry->may_proceed.wait();
     } else {
-      co_await entry.may_proceed.wait_until(
+      co_await entry->may_proceed.wait_until(
           std::max(last_paced_time_ + compute_pacing_interval(cost),
                    context_.get_deadline(min_pacing_sleep)));
     }
   }
   const uint64_t previous_virtual_time = queue_.get_virtual_time();
-  entry.record_admission();
+  entry->record_admission();
   reserve_clock_ += queue_.get_virtual_time() - previous_virtual_time;
   progress_time_ = context_.runtime.get_monotonic_time();
   record_admission(cost);
   // The wait pays off no debt, or pacing would make every disk look like one within its guarantee.
   disk.admission.guarantee_used_until =
       std::max(disk.admission.guarantee_used_until, context_.get_deadline(guarantee_debt));
+  if (!exceeds_thread_headroom(payload_size)) co_return;
+  entry.reset();
+  co_await reserve_headroom(disk, payload_size);
+}
+
+bool AdmissionController::exceeds_thread_headroom(uint64_t payload_size) const {
+  return payload_size > min_unfolded_bytes && payload_size > estimate_thread_headroom();
+}
+
+// The reservations of a node's threads get the half of its headroom that their backlogs leave.
+Task<> AdmissionController::reserve_headroom(const OwnedDisk& disk, uint64_t payload_size) {
+  while (!disk.is_closed() && !writer_.is_fenced() && exceeds_thread_headroom(payload_size) &&
+         has_space_for(Operation::write, ByteRange::from_length(0, payload_size))) {
+    if (!context_.store.awaits_nodes_with_space() &&
+        context_.thread_assignment.try_reserve_headroom(
+            payload_size, context_.store.estimate_headroom_per_node() / 2)) {
+      reserved_headroom_bytes_ += payload_size;
+      co_return;
+    }
+    co_await sleep_for(space_poll_interval);
+  }
+}
+
+void AdmissionController::release_headroom() {
+  if (reserved_headroom_bytes_ > 0)
+    context_.thread_assignment.release_headroom(std::exchange(reserved_headroom_bytes_, 0));
 }
 
 void AdmissionController::charge_partial_blocks(DiskAdmission& disk, ByteRange range) {
@@ -150,6 +177,7 @@ void AdmissionController::add_recovered_entries(OwnedDisk& disk) {
 }
 
 void AdmissionController::notify_capacity() {
+  if (writer_.is_fenced()) release_headroom();
   may_trims_proceed_.notify_all();
   queue_.notify_next();
 }
@@ -181,6 +209,7 @@ void AdmissionController::end_fold(const std::map<DiskId, std::shared_ptr<OwnedD
   }
   if (is_committed) overdraft_bytes_ -= fold_.repaid_bytes;
   overdraft_bytes_ = std::min(overdraft_bytes_, recovered_bytes_);
+  if (backlog_.get_total_bytes() <= get_max_unfolded_bytes()) release_headroom();
   fold_ = {};
   notify_capacity();
 }
@@ -200,7 +229,11 @@ uint64_t AdmissionController::get_max_unfolded_bytes() const {
 // A trim lets a guest free space, so it may use the reserve of folds, but not that of expiry. Each
 // block that it covers in part becomes a new block, for which the whole backlog must have space.
 bool AdmissionController::has_space_for(Operation operation, ByteRange range) const {
-  if (!context_.store.is_full()) return true;
+  if (!context_.store.is_full()) {
+    // Every server may acknowledge such a write at the same time.
+    return operation != Operation::write || range.size() <= min_unfolded_bytes ||
+           range.size() <= context_.store.estimate_headroom_per_node();
+  }
   if (operation == Operation::write) return false;
   if (range.size() > 0 && !range.get_partial_blocks().empty()) {
     return estimate_thread_headroom() >= min_unfolded_bytes;

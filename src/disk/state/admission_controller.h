@@ -79,6 +79,11 @@ class AdmissionController {
   };
 
   uint64_t estimate_thread_headroom() const;
+  // True if a write needs a reservation of the node's headroom, since the thread's share is less.
+  bool exceeds_thread_headroom(uint64_t payload_size) const;
+  // Returns without a reservation if the write needs none, or will be refused.
+  Task<> reserve_headroom(const OwnedDisk& disk, uint64_t payload_size);
+  void release_headroom();
   uint64_t get_max_unfolded_bytes() const;
   // Returns the backlog space that writes may use without the reserve.
   uint64_t get_free_bytes() const;
@@ -109,6 +114,7 @@ class AdmissionController {
   Condition may_trims_proceed_;
   uint64_t used_reserve_bytes_ = 0;
   uint64_t reserve_clock_ = 0;  // See DiskAdmission::reserve_tag.
+  uint64_t reserved_headroom_bytes_ = 0;
   RunningFold fold_;
   uint64_t recovered_bytes_ = 0;
   uint64_t overdraft_bytes_ = 0;  // The part of recovered_bytes_ that takes no backlog space.

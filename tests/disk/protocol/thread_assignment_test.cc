@@ -60,5 +60,15 @@ TEST(ThreadAssignmentTest, TakeoverStartsAnotherThreadOnlyIfThoseInUseAreLoaded)
   EXPECT_EQ(assignment.choose_thread_for_takeover(DiskId{1}), 1);
 }
 
+TEST(ThreadAssignmentTest, OnlyASoleReservationExceedsTheHeadroom) {
+  ThreadAssignment assignment(2);
+  EXPECT_TRUE(assignment.try_reserve_headroom(12, /*max_total_bytes=*/10));
+  EXPECT_FALSE(assignment.try_reserve_headroom(1, 10));
+  assignment.release_headroom(12);
+  EXPECT_TRUE(assignment.try_reserve_headroom(6, 10));
+  EXPECT_FALSE(assignment.try_reserve_headroom(5, 10));
+  EXPECT_TRUE(assignment.try_reserve_headroom(4, 10));
+}
+
 }  // namespace
 }  // namespace varve::disk

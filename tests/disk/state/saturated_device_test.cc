@@ -1,4 +1,5 @@
 #include "disk/disk_cluster.h"
+#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -101,6 +102,17 @@ TEST(SaturatedDeviceTest, QuietDiskWaitsOnlyForTheBoundOnBytesInFlight) {
     const LoadResult& quiet = cluster.add_disks(1, {.think_time = 200ms});
     VARVE_RETURN_IF_ERROR(cluster.run_load(1s, 32 * mebibyte));
     return check_latency(quiet, 300ms);
+  });
+}
+
+// KI-89: the bound on bytes in flight does not follow the rate of the log.
+TEST(SaturatedDeviceTest, QuietDiskWaitsAtMostHalfASecondOnASlowDevice) {
+  expect_known_failure("a write waited", []() -> Status {
+    SaturatedCluster cluster(DiskServerOptions().max_in_flight_bytes);
+    cluster.add_disks(busy_disk_count, {.write_size = 128 * kibibyte, .queue_depth = 2});
+    const LoadResult& quiet = cluster.add_disks(1, {.think_time = 200ms});
+    VARVE_RETURN_IF_ERROR(cluster.run_load(2s, 20 * mebibyte));
+    return check_latency(quiet, 500ms);
   });
 }
 
