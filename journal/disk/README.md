@@ -46,6 +46,7 @@ Generated by `scripts/index-journal`.
 | [An abandoned write replaced an acknowledged one on a shared disk](bugs/abandoned-write-on-shared-disk.md) | 2027-01-09 | fixed |
 | [A killed VM's write surfaced between two reads of its successor](bugs/abandoned-write-surfaces-between-reads.md) | 2027-01-09 | fixed |
 | [`accept-loss` omits the streams that nobody has fenced](bugs/accept-loss-omits-unfenced-streams.md) | 2027-01-10 | fixed |
+| [A nearly full cluster acknowledged large writes that it could not fold](bugs/admission-ignored-the-size-of-a-write.md) | 2027-01-10 | fixed |
 | [A disk that an operation had created forgot its image](bugs/atomic-clone-forgets-its-image.md) | 2027-01-10 | fixed |
 | [An atomic restore admitted a client that cluster version 2 had fenced](bugs/atomic-restore-lifts-version-2-fence.md) | 2027-01-10 | fixed |
 | [Attached disks waited for etcd on three paths](bugs/attached-disks-wait-for-etcd.md) | 2027-01-09 | fixed |
@@ -80,6 +81,7 @@ Generated by `scripts/index-journal`.
 | [A large unaligned write delays the other disks of its stream](bugs/large-unaligned-write-delays-stream.md) | 2027-01-10 | fixed |
 | [A gateway restarted the reads of a rate-limited past state](bugs/limited-past-state-restarts.md) | 2027-01-09 | fixed |
 | [A lost block of an unfolded write blocked folds and collection](bugs/lost-reference-blocks-folds.md) | 2027-01-09 | fixed |
+| [A move blocked a busy disk until its thread's whole backlog was folded](bugs/move-blocked-writes-for-a-fold.md) | 2027-01-10 | fixed |
 | [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | fixed |
 | [An operation spread one disk's wrong timestamp to all of its disks](bugs/operation-spreads-wrong-timestamp.md) | 2027-01-10 | fixed |
 | [History could not expire once other files had taken the reserves](bugs/other-files-block-expiry.md) | 2027-01-09 | fixed |
@@ -98,8 +100,10 @@ Generated by `scripts/index-journal`.
 | [A restore of several disks to one time broke the order of writes](bugs/restore-of-several-disks-broke-write-order.md) | 2027-01-10 | fixed |
 | [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |
 | [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | fixed |
+| [A disk that returned to its former thread was unavailable until that thread had folded](bugs/returning-disk-awaited-the-fold.md) | 2027-01-10 | fixed |
 | [A node that returned from a partition fenced healthy owners](bugs/returning-node-fences-owners.md) | 2027-01-09 | fixed |
 | [A revoked attachment kept reading](bugs/revoked-attachment-keeps-reading.md) | 2027-01-10 | fixed |
+| [`accept-loss` could not clone a disk whose unfolded write needed a lost block](bugs/sealed-disk-awaited-a-lost-block.md) | 2027-01-10 | fixed |
 | [Large transfers on a slow link were evicted for ever](bugs/slow-link-eviction.md) | 2027-01-09 | fixed |
 | [A stale request to a disk's owner was applied later](bugs/stale-owner-request.md) | 2027-01-09 | fixed |
 | [Readers of past states on several servers exceeded their common limit](bugs/stale-rate-limit-share.md) | 2027-01-09 | fixed |
@@ -107,5 +111,6 @@ Generated by `scripts/index-journal`.
 | [The writes of stalled disks stopped the large writes of other disks](bugs/stalled-writes-hold-payload-pool.md) | 2027-01-10 | fixed |
 | [Most readers did not resume after a gateway's restart without etcd](bugs/thread-without-stream-awaits-etcd.md) | 2027-01-10 | fixed |
 | [One disk's unfoldable write stopped the folds of its whole stream](bugs/unfoldable-write-stops-its-stream.md) | 2027-01-09 | fixed |
+| [One disk's unreadable large write stopped its whole stream](bugs/unreadable-large-write-stopped-its-stream.md) | 2027-01-10 | fixed |
 | [A withdrawn pin returned](bugs/withdrawn-pin-returns.md) | 2027-01-09 | fixed |
 | [A withdrawn write delayed the next write of its disk](bugs/withdrawn-writes-are-charged.md) | 2027-01-09 | fixed |

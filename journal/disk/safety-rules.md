@@ -7,6 +7,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | The log keeps handed-over entries until no record names them. | `log.hold_handed_over_batches` | `disk`: `LogKeepsTheEntriesThroughLaterFolds` | [takeover](decisions/takeover.md) |
 | A request to fold a disk is repeated at its next owner after a handover. | `disk.fold_request_follows_handover` | `disk`: `CloneWhoseFoldAHandoverOvertakesHasEveryWrite` | [takeover](decisions/takeover.md) |
 | A handover records no head that a fold has replaced. | `disk.handover_records_current_head` | `disk`: `RecordsTheHeadOfAFoldThatIsBeingCommitted` | [takeover](decisions/takeover.md) |
+| A fold publishes no head for a disk that has left and returned since the fold selected it. | `disk.returned_disk_keeps_its_head` | `disk`: `DiskReturnsBeforeTheFoldOfItsFormerEntries` | [takeover](decisions/takeover.md) |
 | A disk with unfolded references is folded, not handed over. | `disk.handover_excludes_references` | `disk`: `DiskWithReferencesIsFoldedInstead` | [takeover](decisions/takeover.md) |
 | A large write is logged only once all its fragments are durable. | `stripe.write_awaits_every_fragment` | `disk`: `EntryWaitsForEveryFragment` | [payload-stripes](decisions/payload-stripes.md) |
 | A cycle keeps or replaces an unfolded stripe. | `disk.mark_references_of_live_streams` | `disk`: `CycleKeepsTheStripeOfALiveStream` | [payload-stripes](decisions/payload-stripes.md) |
@@ -60,6 +61,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A fold shrinks until it fits between two collection cycles. | `disk.swept_fold_halves_cut` | `disk`: `FoldShrinksUntilItFitsBetweenTwoCollectionCycles` | [deadlines-on-progress](../store/decisions/deadlines-on-progress.md) |
 | A cycle keeps stored entries and their blocks. | `disk.stored_entries_are_roots` | `disk`: `OutlastCollection` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |
 | | `disk.mark_references_of_stored_entries` | `disk`: `TheirBlocksOutlastCollection` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |
+| | `disk.mark_entries_stored_during_cycle` | `disk`: `TheirBlocksOutlastTheCycleDuringWhichTheyAreStored` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |
 | A fold drops no detachment that its heads lack. | `disk.fold_relogs_detachments` | `disk`: `DetachmentOfASkippedDiskOutlastsItsOwner` | [detachments-in-the-log](decisions/detachments-in-the-log.md) |
 | Restores leave the space for a failed owner's last writes. | `disk.restore_leaves_fold_reserve` | `disk`: `LastWritesOfAFailedOwnerAreFoldedAfterRestoresHaveTakenTheirReserve` | [fold-frees-the-log](decisions/fold-frees-the-log.md) |
 | A head in a stream's table counts only under the current epoch. | `disk.table_head_needs_current_epoch` | `disk`: `TableHeadCountsOnlyUnderTheCurrentEpoch` | [disk-server](decisions/disk-server.md) |

@@ -6,13 +6,14 @@
 #include "base/compression.h"
 #include "base/encoding.h"
 #include "log/payload_compression.h"
-#include "runtime/runtime.h"
+#include "runtime/combinators.h"
 
 namespace varve::disk {
 
 namespace {
 
 constexpr size_t max_loaded_block_count = 512;  // Per request.
+constexpr size_t max_concurrent_search_count = 64;
 constexpr size_t blocks_per_step = 32;
 constexpr size_t payload_prefetch_distance = 8;
 constexpr size_t min_lz4_sample_size = 1024;
@@ -27,6 +28,21 @@ size_t estimate_compressed_size(ByteSpan bytes, std::string& scratch) {
   for (const std::byte value : bytes) alphabet.set(std::to_integer<size_t>(value));
   if (2 * alphabet.count() > std::min(bytes.size(), alphabet.size())) return bytes.size();
   return static_cast<size_t>(static_cast<double>(bytes.size()) * std::log2(alphabet.count()) / 8);
+}
+
+// Calls load_many for one key at a time, since its kNotFound does not say which keys are lost.
+template <typename Key, typename Value, typename Function>
+Task<Result<std::vector<Value>>> load_each(const std::vector<Key>& keys, Value lost_value,
+                                           Function load_many) {
+  std::vector<Value> values(keys.size(), lost_value);
+  const auto load_value = [&](size_t index) -> Task<Status> {
+    const Result<std::vector<Value>> value = co_await load_many(std::vector<Key>(1, keys[index]));
+    if (value.ok()) values[index] = value->front();
+    co_return absl::IsNotFound(value.status()) ? Status() : value.status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await for_each_concurrently(keys.size(), max_concurrent_search_count, load_value));
+  co_return values;
 }
 
 }  // namespace
@@ -51,13 +67,28 @@ Task<Status> EntryConverter::load_versions(store::ObjectStore& store,
       addresses.push_back(partial->first);
   }
   std::ranges::sort(addresses);
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Hash> hashes, co_await block_map.get_hashes_at(addresses));
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
-                            co_await store.get_many(std::move(hashes), store::CachePolicy::bypass));
-  for (size_t index = 0; index < addresses.size(); ++index) {
-    partial_blocks_.at(addresses[index]).version = std::move(versions[index]);
+  auto hashes = co_await block_map.get_hashes_at(addresses);
+  if (accepts_lost_blocks_ && absl::IsNotFound(hashes.status())) {
+    hashes = co_await load_each(addresses, lost_block_hash, [&](std::vector<uint64_t> address) {
+      return block_map.get_hashes_at(std::move(address));
+    });
   }
+  VARVE_CO_RETURN_IF_ERROR(hashes);
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
+                            co_await load_blocks(store, *std::move(hashes)));
+  for (size_t index = 0; index < addresses.size(); ++index)
+    set_version(partial_blocks_.at(addresses[index]), std::move(versions[index]));
   co_return Status();
+}
+
+Task<Result<std::vector<Buffer>>> EntryConverter::load_blocks(store::ObjectStore& store,
+                                                              std::vector<Hash> hashes) const {
+  const auto get_blocks = [&](std::vector<Hash> block_hashes) {
+    return store.get_many(std::move(block_hashes), store::CachePolicy::bypass);
+  };
+  auto blocks = co_await get_blocks(hashes);
+  if (!accepts_lost_blocks_ || !absl::IsNotFound(blocks.status())) co_return blocks;
+  co_return co_await load_each(hashes, Buffer(), get_blocks);
 }
 
 // Of the writes that cover a block, only the last before each patch is loaded, so the memory is
@@ -84,8 +115,7 @@ Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
     }
   }
   if (hashes.empty()) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks,
-                            co_await store.get_many(hashes, store::CachePolicy::bypass));
+  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks, co_await load_blocks(store, hashes));
   for (size_t index = 0; index < hashes.size(); ++index) {
     replayed_blocks_[hashes[index]] = std::move(blocks[index]);
   }
@@ -140,22 +170,42 @@ Buffer EntryConverter::get_written_bytes(const Change& change, uint64_t block) c
                                    written.size());
   }
   const Hash& hash = change.entry.block_hashes[block - range.get_first_block()];
-  return replayed_blocks_.at(hash).slice(written.begin % block_size, written.size());
+  const Buffer& contents = replayed_blocks_.at(hash);
+  return contents.empty() ? Buffer() : contents.slice(written.begin % block_size, written.size());
 }
 
-Buffer EntryConverter::patch_block(uint64_t block, ByteRange range, ByteSpan bytes) {
-  const ByteRange patched = range.intersect(ByteRange::from_block(block));
+void EntryConverter::set_version(PartialBlock& partial, Buffer version) const {
+  partial.is_byte_lost.assign(version.empty() ? block_size : 0, true);
+  partial.version = version.empty() ? zero_block_ : std::move(version);
+}
+
+void EntryConverter::patch_block(Change& change, uint64_t block, ByteSpan bytes, Hash& hash,
+                                 BlockUploader& uploader) {
+  const ByteRange patched = change.get_range().intersect(ByteRange::from_block(block));
+  const auto offset = static_cast<ptrdiff_t>(patched.begin % block_size);
   const auto partial = partial_blocks_.find(block);
   Buffer version = std::move(partial->second.version);
   if (!version.is_unique()) version = Buffer::copy_from(version);
-  copy_bytes(bytes.empty() ? ByteSpan(zero_block_).first(patched.size()) : bytes,
-             version.data() + patched.begin % block_size);
+  std::vector<bool>& is_byte_lost = partial->second.is_byte_lost;
+  if (bytes.empty()) {
+    is_byte_lost.resize(block_size);
+  } else {
+    copy_bytes(bytes.first(patched.size()), version.data() + offset);
+  }
+  if (!is_byte_lost.empty())
+    std::fill_n(is_byte_lost.begin() + offset, patched.size(), bytes.empty());
+  const bool is_lost = std::ranges::find(is_byte_lost, true) != is_byte_lost.end();
   if (--partial->second.remaining_patch_count == 0) {
     partial_blocks_.erase(partial);
   } else {
     partial->second.version = version;
   }
-  return version;
+  if (is_lost) {
+    hash = lost_block_hash;
+    ++lost_block_count_;
+  } else {
+    uploader.add_block({disk_index_, block}, std::move(version), hash, change.patched_stored_bytes);
+  }
 }
 
 void EntryConverter::convert_written_block(Change& change, uint64_t block,
@@ -165,14 +215,13 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
   if (!range.covers_block(block)) {
     const Buffer bytes = get_written_bytes(change, block);
     change.stored_bytes += estimate_compressed_size(bytes, compression_scratch_);
-    uploader.add_block({disk_index_, block}, patch_block(block, range, bytes), hash,
-                       change.patched_stored_bytes);
+    patch_block(change, block, bytes, hash, uploader);
     return;
   }
   if (const auto partial = partial_blocks_.find(block);
       partial != partial_blocks_.end() &&
       (change.payload != nullptr || replayed_blocks_.contains(hash))) {
-    partial->second.version = get_written_bytes(change, block);
+    set_version(partial->second, get_written_bytes(change, block));
   }
   if (change.payload == nullptr) return;
   const uint64_t offset = block * block_size - range.begin;
@@ -189,13 +238,11 @@ void EntryConverter::convert_zeroing(Change& change, BlockUploader& uploader) {
   const ByteRange range = change.get_range();
   const auto edges = range.get_partial_blocks();
   change.entry.block_hashes.resize(edges.size());
-  for (size_t index = 0; index < edges.size(); ++index) {
-    uploader.add_block({disk_index_, edges[index]}, patch_block(edges[index], range, {}),
-                       change.entry.block_hashes[index], change.patched_stored_bytes);
-  }
+  for (size_t index = 0; index < edges.size(); ++index)
+    patch_block(change, edges[index], zero_block_, change.entry.block_hashes[index], uploader);
   for (auto partial = partial_blocks_.lower_bound(divide_rounding_up(range.begin, block_size));
        partial != partial_blocks_.end() && range.covers_block(partial->first); ++partial) {
-    partial->second.version = zero_block_;
+    set_version(partial->second, zero_block_);
   }
 }
 

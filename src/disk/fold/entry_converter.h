@@ -11,6 +11,10 @@
 
 namespace varve::disk {
 
+// No contents have this hash. That of the lost block would yield outdated bytes once any disk had
+// stored the same block again.
+inline constexpr Hash lost_block_hash{{'v', 'a', 'r', 'v', 'e', ' ', 'l', 'o', 's', 't'}};
+
 // Converts consecutive changes to one disk into history entries: it gives each block that a change
 // touches a whole new version, merging a partial write with the version before it.
 // Call add_change for each, convert_changes, BlockUploader::finish and
@@ -21,6 +25,11 @@ class EntryConverter {
   // which are replayed by reference. payload may be compressed by the log, and outlives the call of
   // convert_changes. So does known_hashes, which is as UnfoldedEntry::hashes.
   void add_change(history::HistoryEntry entry, const Buffer* payload, ByteSpan known_hashes = {});
+  // A block version that keeps bytes of a lost block then gets lost_block_hash, instead of failing
+  // convert_changes with kNotFound.
+  void accept_lost_blocks() { accepts_lost_blocks_ = true; }
+  // The versions that have got lost_block_hash.
+  size_t get_lost_block_count() const { return lost_block_count_; }
   // block_map is the state before the first change.
   Task<Status> convert_changes(store::ObjectStore& store, const history::BlockMap& block_map,
                                BlockUploader& uploader);
@@ -41,16 +50,24 @@ class EntryConverter {
   struct PartialBlock {
     Buffer version;  // The latest; empty while that is the one in the block map.
     uint32_t remaining_patch_count = 0;
+    std::vector<bool> is_byte_lost;  // Of version; empty if none is.
   };
 
   // Loads the version of block if it is to be patched, and with it those that are patched next.
   Task<Status> load_versions(store::ObjectStore& store, const history::BlockMap& block_map,
                              uint64_t block);
   Task<Status> load_replayed_blocks(store::ObjectStore& store);
-  // Returns the bytes that a write puts into block.
+  // Like ObjectStore::get_many, with an empty buffer for each block whose loss is accepted.
+  Task<Result<std::vector<Buffer>>> load_blocks(store::ObjectStore& store,
+                                                std::vector<Hash> hashes) const;
+  // Returns the bytes that a write puts into block, or an empty buffer if they are lost.
   Buffer get_written_bytes(const Change& change, uint64_t block) const;
-  // Returns the new version of block after bytes, or zeros if bytes is empty, replace part of it.
-  Buffer patch_block(uint64_t block, ByteRange range, ByteSpan bytes);
+  // Replaces a part of block with the first of bytes, which is empty if they are lost. Sets hash,
+  // directly or through uploader.
+  void patch_block(Change& change, uint64_t block, ByteSpan bytes, Hash& hash,
+                   BlockUploader& uploader);
+  // version is empty if it is lost.
+  void set_version(PartialBlock& partial, Buffer version) const;
   void convert_written_block(Change& change, uint64_t block, BlockUploader& uploader);
   void convert_zeroing(Change& change, BlockUploader& uploader);
 
@@ -59,6 +76,8 @@ class EntryConverter {
   absl::btree_map<uint64_t, PartialBlock> partial_blocks_;
   std::deque<uint64_t> unloaded_blocks_;  // In the order of their first patches.
   uint32_t disk_index_ = 0;
+  bool accepts_lost_blocks_ = false;
+  size_t lost_block_count_ = 0;
   absl::flat_hash_map<Hash, Buffer> replayed_blocks_;
   Buffer zero_block_;
   std::string compression_scratch_;

@@ -398,10 +398,17 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
       co_await for_each_concurrently(folds.size(), max_concurrent_disk_count, [&](size_t index) {
         return stripes.add_entries(*folds[index].disk, folds[index].last_sequence);
       }));
-  const PublicationOptions stripe_options{options.get_priority, options.report_progress};
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const size_t lost_block_count,
-      co_await stripes.publish_blocks(publication.get_writer().get_gc_epoch(), stripe_options));
+  Status read_error;
+  const PublicationOptions stripe_options{
+      options.get_priority, options.report_progress, [&](DiskId disk_id, const Status& status) {
+        const auto get_disk_id = [](const DiskFold& fold) { return fold.disk->get_id(); };
+        read_error.Update(
+            check_read_result(*std::ranges::find(folds, disk_id, get_disk_id)->disk, status));
+      }};
+  const Result<size_t> lost_block_count =
+      co_await stripes.publish_blocks(publication.get_writer().get_gc_epoch(), stripe_options);
+  VARVE_CO_RETURN_IF_ERROR(read_error);
+  VARVE_CO_RETURN_IF_ERROR(lost_block_count);
 
   BlockUploader uploader(stream_.context.store, publication.get_writer(), upload_window_, options);
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
@@ -419,7 +426,7 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
       }));
   meta::Transaction transaction;
   // The holders of a large write cannot report a rollback that preceded its recorded offsets.
-  if ((lost_block_count > 0 || std::ranges::any_of(folds, &DiskFold::lost_block_count)) &&
+  if ((*lost_block_count > 0 || std::ranges::any_of(folds, &DiskFold::lost_block_count)) &&
       is_rule_enforced("disk.fold_reports_lost_blocks")) {
     transaction.mutations.push_back({meta::lost_block_key, ""});
   }
@@ -462,13 +469,16 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   }
   // The cycle may ask the stream to mark only after this fold has dropped the entries.
   if (!unmarked_hashes.empty() && is_rule_enforced("disk.fold_marks_references")) {
-    VARVE_CO_ASSIGN_OR_RETURN(
-        fold.lost_block_count,
-        co_await retain_referenced_blocks(stream_.context.store, std::move(unmarked_hashes),
-                                          writer.get_gc_epoch()));
+    const Result<size_t> lost_block_count = co_await retain_referenced_blocks(
+        stream_.context.store, std::move(unmarked_hashes), writer.get_gc_epoch());
+    VARVE_CO_RETURN_IF_ERROR(check_read_result(disk, lost_block_count.status()));
+    fold.lost_block_count = *lost_block_count;
   }
+  // A sealed disk takes no more writes, and its loss is accepted, so it awaits no lost block.
+  if (disk.record.value.is_sealed()) fold.converter.accept_lost_blocks();
   const Status status = co_await fold.converter.convert_changes(
       stream_.context.store, disk.history->get_block_map(), uploader);
+  fold.lost_block_count += fold.converter.get_lost_block_count();
   co_return uploader.has_failed() ? status : check_read_result(disk, status);
 }
 

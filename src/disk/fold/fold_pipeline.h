@@ -40,7 +40,7 @@ class FoldPipeline {
     SequenceNumber last_sequence{};
     history::AttachmentState attachments;
     EntryConverter converter;
-    size_t lost_block_count = 0;  // Of its references.
+    size_t lost_block_count = 0;  // Of its references and its patched blocks.
   };
 
   Task<Status> wait_for_request(MonotonicTime deadline, Priority priority, const OwnedDisk* disk);

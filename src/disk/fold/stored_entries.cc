@@ -88,7 +88,12 @@ Task<Status> store_unfolded_entries(StreamState& stream, std::shared_ptr<OwnedDi
   DiskRecord record = disk->record.value;
   VARVE_CO_RETURN_IF_ERROR(
       co_await write_entries(*disk, last_sequence, *writer, *record.mutable_stored_entries()));
-  VARVE_CO_RETURN_IF_ERROR(co_await mark_unfolded_references(stream, *disk, gc_epoch));
+  if (stream.context.membership.has_version(meta::ClusterVersion::v4)) {
+    // The blocks may be unreadable. A running cycle marks them with this stream, or fails.
+    stream.share_stripes();
+  } else {
+    VARVE_CO_RETURN_IF_ERROR(co_await mark_unfolded_references(stream, *disk, gc_epoch));
+  }
 
   meta::Transaction transaction;
   meta::require_gc_epoch(transaction, gc_epoch);

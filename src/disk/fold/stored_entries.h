@@ -11,7 +11,7 @@ inline SequenceNumber get_stored_sequence(const DiskRecord& record) {
 }
 
 // A running cycle has listed its roots before the entries of disk leave the log, which may drop
-// them before that cycle has marked it.
+// them before that cycle has marked it. From cluster version 4 on, the cycle itself finds them.
 Task<Status> mark_unfolded_references(StreamState& stream, const OwnedDisk& disk, GcEpoch gc_epoch);
 
 // Adds the durable unfolded entries of disk to the stored_entries of its record. Preconditions: no

@@ -67,6 +67,23 @@ std::vector<std::span<const UnfoldedEntry>> split_entries(std::span<const Unfold
   return slices;
 }
 
+// A publication fails with the same code whether it cannot read a block or cannot put it.
+Task<> report_unreadable_disks(store::ObjectStore& store, std::span<const UnfoldedEntry> entries,
+                               const PublicationOptions& options) {
+  std::map<DiskId, std::vector<store::ManifestEntry>> blocks_by_disk;
+  for (const UnfoldedEntry& entry : entries)
+    append_blocks(entry, blocks_by_disk[entry.header.disk_id]);
+  const auto read_blocks = [&](DiskId disk_id) -> Task<> {
+    const auto contents =
+        co_await store.get_payload_stripes()->read_blocks(std::move(blocks_by_disk.at(disk_id)));
+    if (absl::IsUnavailable(contents.status()))
+      options.report_unreadable_disk(disk_id, contents.status());
+  };
+  TaskGroup reads;
+  for (const auto& [disk_id, blocks] : blocks_by_disk) reads.spawn(read_blocks(disk_id));
+  co_await reads.wait_until_empty();
+}
+
 }  // namespace
 
 bool has_payload_stripes(store::ObjectStore& store) {
@@ -174,11 +191,13 @@ Task<Result<store::BlockPutter::Publication>> publish_entries(store::ObjectStore
       backlog_bytes += Backlog::compute_entry_bytes(entry.header);
     }
     if (!blocks.empty()) {
-      VARVE_CO_ASSIGN_OR_RETURN(store::BlockPutter::Publication publication,
-                                co_await store.get_payload_stripes()->publish_blocks(
-                                    std::move(blocks), gc_epoch, options.get_priority()));
-      total.unused_ids.merge(publication.unused_ids);
-      total.lost_block_count += publication.lost_block_count;
+      auto publication = co_await store.get_payload_stripes()->publish_blocks(
+          std::move(blocks), gc_epoch, options.get_priority());
+      if (absl::IsUnavailable(publication.status()) && options.report_unreadable_disk)
+        co_await report_unreadable_disks(store, slices[index], options);
+      VARVE_CO_RETURN_IF_ERROR(publication);
+      total.unused_ids.merge(publication->unused_ids);
+      total.lost_block_count += publication->lost_block_count;
     }
     options.report_progress(backlog_bytes);
     co_return Status();

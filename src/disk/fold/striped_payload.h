@@ -25,6 +25,9 @@ struct PublicationOptions {
   std::function<Priority()> get_priority = [] { return Priority::fold; };
   // Called with the backlog bytes of each finished slice.
   std::function<void(uint64_t)> report_progress = [](uint64_t /*bytes*/) {};
+  // If set, a publication that fails reads its slice, and calls this for each disk with a block
+  // that is neither readable nor known to be lost.
+  std::function<void(DiskId, const Status&)> report_unreadable_disk{};
 };
 
 // Makes the blocks of entries, which have locators, stored under gc_epoch as by a put.

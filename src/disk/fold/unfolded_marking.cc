@@ -64,10 +64,12 @@ Task<Status> try_mark_stream(ServerContext& context, StreamId stream_id, GcEpoch
   VARVE_CO_ASSIGN_OR_RETURN(const auto stream,
                             co_await read_record<log::StreamRecord>(
                                 context.meta, log::get_stream_key(stream_id), ReadMode::current));
-  if (!stream.exists()) co_return Status();
   Status status;
-  if (stream.value.is_fenced()) {
-    status = co_await mark_fenced_stream(context, stream_id, gc_epoch);
+  if (!stream.exists() || stream.value.is_fenced()) {
+    if (stream.exists()) status = co_await mark_fenced_stream(context, stream_id, gc_epoch);
+    // Entries may have moved from its log to the store since the cycle listed its roots.
+    if (status.ok() && is_rule_enforced("disk.mark_entries_stored_during_cycle"))
+      co_return co_await mark_stored_entries(context, gc_epoch);
   } else {
     MarkRequest request;
     request.set_stream_id(get_value(stream_id));
@@ -139,6 +141,7 @@ Task<Status> mark_references(store::ObjectStore& store, std::vector<UnfoldedEntr
       striped_entries.push_back(std::move(entry));
     }
   }
+  // An unreadable entry must fail the cycle, which would sweep the fragments that remain.
   VARVE_CO_RETURN_IF_ERROR(co_await publish_entries(store, std::move(striped_entries), gc_epoch));
   if (hashes.empty()) co_return Status();
   co_return (co_await retain_referenced_blocks(store, std::move(hashes), gc_epoch)).status();

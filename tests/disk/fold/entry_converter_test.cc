@@ -144,6 +144,58 @@ TEST(EntryConverterTest, SectorOfTextWithoutRepetitionsIsCompressible) {
   EXPECT_EQ(entries[1].compressed_percent, 100);
 }
 
+// Changes are writes with a payload, writes whose referenced blocks are lost, and trims.
+TEST(EntryConverterTest, VersionIsLostExactlyIfItKeepsALostByte) {
+  constexpr uint64_t sector_size = block_size / 4, sector_count = 16;
+  constexpr char lost_byte = '?';
+  simulator::Simulator simulator;
+  MemoryObjectStore store;
+  history::HistoryContext context(store, mebibyte);
+  const history::BlockMap block_map(context, {});
+  store::ObjectWriter writer(store, {});
+  UploadWindow window;
+  BlockUploader uploader(store, writer, window, {});
+  simulator::Random& random = simulator.get_random();
+  EntryConverter converter;
+  converter.accept_lost_blocks();
+  const Hash absent_hash = compute_hash(to_bytes("absent"));
+  std::string model(sector_count * sector_size, 0);
+  std::deque<Buffer> payloads;
+  std::vector<std::vector<Hash>> expected_hashes(500);
+  for (std::vector<Hash>& hashes : expected_hashes) {
+    const uint64_t first_sector = random.draw_between(0, sector_count - 1);
+    const uint64_t length =
+        sector_size * random.draw_between(1, std::min<uint64_t>(6, sector_count - first_sector));
+    const auto range = ByteRange::from_length(first_sector * sector_size, length);
+    const char byte = std::string_view("\0?abcd", 6)[random.draw_between(0, 5)];
+    model.replace(range.begin, length, length, byte);
+    for (uint64_t block = range.get_first_block(); block < range.get_end_block(); ++block) {
+      const std::string version = model.substr(block * block_size, block_size);
+      if (range.covers_block(block) && byte == 0) continue;
+      if (range.covers_block(block) && byte == lost_byte) {
+        hashes.push_back(absent_hash);
+      } else if (version.find(lost_byte) != std::string::npos) {
+        hashes.push_back(lost_block_hash);
+      } else {
+        const bool is_zero = version == std::string(block_size, 0);
+        hashes.push_back(is_zero ? Hash() : compute_hash(to_bytes(version)));
+      }
+    }
+    history::HistoryEntry entry{.offset = range.begin, .length = length};
+    if (byte == 0) entry.operation = Operation::trim;
+    if (byte == lost_byte) entry.block_hashes.assign(range.get_block_count(), absent_hash);
+    payloads.push_back(Buffer::copy_from(to_bytes(std::string(length, byte))));
+    converter.add_change(std::move(entry), byte == lost_byte ? nullptr : &payloads.back());
+  }
+  ASSERT_OK(simulator.run(converter.convert_changes(store, block_map, uploader)));
+  ASSERT_OK(simulator.run(uploader.finish()));
+  EXPECT_GT(converter.get_lost_block_count(), 0);
+  for (size_t index = 0; const history::HistoryEntry& entry : converter.take_entries()) {
+    ASSERT_TRUE(std::ranges::equal(entry.block_hashes, expected_hashes[index])) << index;
+    ++index;
+  }
+}
+
 TEST(BlockUploaderTest, PutsBlocksInDiskAndAddressOrder) {
   simulator::Simulator simulator;
   RecordingStore store;

@@ -110,6 +110,21 @@ class StripedPayloadScenario : public DiskCluster {
     return run(start_node(node_index));
   }
 
+  // Two fragments of each stripe remain, and a third returns with node 3.
+  Status make_stripes_unreadable() {
+    for (const size_t index : {1, 2, 3}) get_host(index).kill();
+    for (const size_t index : {1, 2}) VARVE_RETURN_IF_ERROR(roll_back_store(index));
+    return {};
+  }
+
+  // A cycle waits for the stream of each failed server to be fenced.
+  void recover_orphans() {
+    for (int pass_index = 0; pass_index < 4; ++pass_index) {
+      run_admin(get_admin().recover_orphans()).IgnoreError();
+      run_for(3s);
+    }
+  }
+
   // Without the young stripe's put marks, only the marking of its entry can keep it.
   Status collect_twice() {
     for (int cycle_index = 0; cycle_index < 2; ++cycle_index)
@@ -358,6 +373,34 @@ TEST(StripedPayloadTest, FoldOfAnUndecodableStripeRequestsACheck) {
   const meta::KeyValue request = cluster.get_etcd().get_store().get(meta::lost_block_key);
   EXPECT_GT(gc::parse_requests({request}).check_revision(), 0);
   EXPECT_EQ(cluster.check_contents(0, "a", cluster.text).code(), StatusCode::kDataLoss);
+}
+
+TEST(StripedPayloadTest, UnreadableStripeStopsNoOtherDiskAndOutlastsCollection) {
+  for (const bool has_later_epoch : {false, true}) {
+    StripedPayloadScenario cluster;
+    ASSERT_OK(cluster.write_striped(cluster.client, cluster.text));
+    if (has_later_epoch) {
+      meta::Transaction transaction;
+      transaction.mutations.push_back({meta::gc_epoch_key, ""});
+      ASSERT_OK(cluster.run_admin(cluster.get_node(4).get_context().meta.commit(transaction)));
+    }
+    ASSERT_OK(cluster.make_stripes_unreadable());
+    ASSERT_OK(cluster.write_text(cluster.other_client, "text"));
+    ASSERT_OK(cluster.fold_disk("b")) << "has_later_epoch=" << has_later_epoch;
+    EXPECT_THAT(
+        cluster.run(cluster.get_node(0).call(cluster.get_service(0).get_status())).wait_reasons,
+        testing::Contains(testing::ContainsRegex("disk 'a:[0-9a-f]{16}' needs a missing object")));
+    cluster.recover_orphans();
+    EXPECT_THAT(cluster.collect_garbage().ToString(), testing::HasSubstr("store node has"));
+
+    ASSERT_OK(cluster.run(cluster.start_node(0)));
+    ASSERT_OK(cluster.check_contents(1, "b", "text"));
+    ASSERT_OK(cluster.run(cluster.start_node(3)));
+    cluster.recover_orphans();
+    ASSERT_OK(cluster.collect_twice());
+    EXPECT_OK(cluster.check_contents(1, "a", cluster.text));
+    EXPECT_OK(cluster.check_contents(1, "a@1", cluster.text));
+  }
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "disk/lost_reference_cluster.h"
 #include "gc/cycle_record.h"
 #include "runtime/combinators.h"
+#include "support/discard_result.h"
 
 namespace varve::disk {
 namespace {
@@ -68,6 +69,15 @@ TEST_F(LostReferenceTest, PartialWriteToALostBlockStopsNoOtherFoldWhileANodeIsDo
   get_host(1).kill();
   ASSERT_OK(write_text(attach(0, "damaged").value(), "patch"));
   EXPECT_OK(fold_disk("intact"));
+}
+
+TEST_F(LostReferenceTest, UnavailableReferenceStopsNoOtherFoldOfASuccessor) {
+  destroy_copies();
+  get_host(0).kill();
+  ASSERT_OK(attach(1, "damaged"));
+  ASSERT_OK(write_text(attach(1, "intact").value(), "more"));
+  EXPECT_OK(fold_disk("intact"));
+  EXPECT_THAT(fold_disk("damaged").ToString(), testing::HasSubstr("disk 'damaged:"));
 }
 
 class UnfoldableDiskTest : public testing::Test, public UnfoldableDiskCluster {};
@@ -182,6 +192,44 @@ TEST(StoredEntriesTest, OutlastCollection) {
 TEST(StoredEntriesTest, TheirBlocksOutlastCollection) {
   expect_rule_is_necessary("disk.mark_references_of_stored_entries", "store node has",
                            read_stored_entries_after_collection);
+}
+
+// The cycle's roots have no stored entries, and the log has dropped them when the cycle reads it.
+TEST(StoredEntriesTest, TheirBlocksOutlastTheCycleDuringWhichTheyAreStored) {
+  expect_rule_is_necessary("disk.mark_entries_stored_during_cycle", "store node has", [] {
+    LostReferenceCluster cluster;
+    VARVE_RETURN_IF_ERROR(cluster.fold_disk("damaged"));
+    cluster.destroy_copies();
+    const TestClient client = cluster.attach(0, "damaged").value();
+    VARVE_RETURN_IF_ERROR(cluster.write_text(client, "patch"));
+    const std::string text(block_size, 'c');
+    const Buffer reference = cluster.store_text(client, text);
+    VARVE_RETURN_IF_ERROR(cluster.run(cluster.submit_and_wait(client, {.offset = block_size,
+                                                                       .length = block_size,
+                                                                       .payload = to_bytes(text),
+                                                                       .reference = reference})));
+    VARVE_RETURN_IF_ERROR(cluster.write_text(cluster.attach(0, "intact").value(), "more"));
+    // An attempt to fold "damaged" would mark the block. The first precedes the cycle, and the
+    // owner dies before the second.
+    TaskGroup tasks;
+    tasks.spawn(
+        discard_result(cluster.get_node(4).call(cluster.get_admin().resolve_range("intact", {}))));
+    cluster.run_for(100ms);
+    Semaphore mutex(1);
+    bool is_owner_killed = false;
+    cluster.set_before_marking([&]() -> Task<> {
+      const Semaphore::Permit lock = co_await mutex.acquire();
+      if (std::exchange(is_owner_killed, true)) co_return;
+      const auto range = co_await cluster.get_admin().resolve_range("intact", {});
+      EXPECT_OK(range);
+      cluster.get_host(0).kill();
+      const Status status = co_await cluster.get_admin().move_disk("intact", NodeId{2});
+      EXPECT_OK(status);
+    });
+    VARVE_RETURN_IF_ERROR(cluster.collect_garbage());
+    EXPECT_EQ(cluster.read_damaged_record().stored_entries().last_sequence(), 3);
+    return cluster.run_admin(cluster.get_store(4).get(compute_hash(to_bytes(text)))).status();
+  });
 }
 
 TEST(StoredEntriesTest, TheirPayloadStripesOutlastTheOwnerAndCollection) {

@@ -1,7 +1,7 @@
 // What `accept-loss` guarantees about the disks and the former owner of a lost stream.
 
 #include "disk/catalog/snapshots.h"
-#include "disk/disk_cluster.h"
+#include "disk/lost_reference_cluster.h"
 #include "log/stream_loss.h"
 
 namespace varve::disk {
@@ -20,6 +20,18 @@ Status accept_losses(DiskCluster& cluster, bool are_hosts_off) {
   return cluster.run_admin(cluster.get_admin().accept_losses(ids, are_hosts_off));
 }
 
+Status lose_logs(DiskCluster& cluster) {
+  for (size_t index = 0; index < DiskCluster::node_count; ++index) cluster.get_host(index).kill();
+  for (size_t index = 0; index < DiskCluster::node_count; ++index) {
+    FileSystem& files = cluster.get_host(index).get_disk();
+    VARVE_ASSIGN_OR_RETURN(const auto names, cluster.run(files.list_directory("/data/log")));
+    for (const std::string& name : names)
+      VARVE_RETURN_IF_ERROR(cluster.run(files.remove_file("/data/log/" + name)));
+  }
+  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
+  return accept_losses(cluster, /*are_hosts_off=*/true);
+}
+
 // Disk "a" keeps sequence 1, which is "old", and loses sequence 2.
 Status lose_second_write(DiskCluster& cluster, Duration retention = 72h,
                          bool has_snapshot = false) {
@@ -33,15 +45,7 @@ Status lose_second_write(DiskCluster& cluster, Duration retention = 72h,
     VARVE_RETURN_IF_ERROR(
         cluster.run_admin(cluster.get_admin().create_snapshot({"a", {}}, "first")));
   VARVE_RETURN_IF_ERROR(cluster.write_text(writer, "lost"));
-  for (size_t index = 0; index < DiskCluster::node_count; ++index) cluster.get_host(index).kill();
-  for (size_t index = 0; index < DiskCluster::node_count; ++index) {
-    FileSystem& files = cluster.get_host(index).get_disk();
-    VARVE_ASSIGN_OR_RETURN(const auto names, cluster.run(files.list_directory("/data/log")));
-    for (const std::string& name : names)
-      VARVE_RETURN_IF_ERROR(cluster.run(files.remove_file("/data/log/" + name)));
-  }
-  VARVE_RETURN_IF_ERROR(cluster.run(cluster.start_stopped_nodes()));
-  return accept_losses(cluster, /*are_hosts_off=*/true);
+  return lose_logs(cluster);
 }
 
 Result<DiskRecord> create_clone(DiskCluster& cluster, std::string name) {
@@ -83,6 +87,29 @@ TEST(DiskSealingTest, CloneIsCreatedOnceAndSurvivesANameConflict) {
   ASSERT_OK(cluster.write_text(cluster.attach(1, "b").value(), "new"));
   EXPECT_EQ(create_clone(cluster, "c").value().id(), clone.id());
   EXPECT_OK(cluster.check_contents(1, "b", "new"));
+}
+
+TEST(DiskSealingTest, CloneHasTheWritesThatFollowAPartialWriteToALostBlock) {
+  UnfoldableDiskCluster cluster;
+  ASSERT_OK(cluster.write_text(cluster.attach(0, "intact").value(), "lost"));
+  ASSERT_OK(lose_logs(cluster));
+  const auto clones =
+      cluster.run_admin(list_recovery_clones(cluster.get_node(4).get_context().meta)).value();
+  const auto clone = std::ranges::find(clones, "damaged", &RecoveryClone::sealed_disk_name);
+  ASSERT_NE(clone, clones.end());
+  ASSERT_OK(cluster.run_admin(cluster.get_admin().create_recovery_clone(*clone, "recovered")));
+  // The former contents of the lost block lack the partial write, so they must not reappear.
+  ASSERT_OK(cluster.create_disk("other"));
+  ASSERT_OK(cluster.write_text(cluster.attach(1, "other").value(), lost_text));
+  ASSERT_OK(cluster.fold_disk("other"));
+  ASSERT_OK(cluster.collect_garbage());
+  const TestClient client = cluster.attach(1, "recovered").value();
+  EXPECT_EQ(cluster.read_text(client, 0, block_size).status().code(), StatusCode::kDataLoss);
+  EXPECT_EQ(cluster.read_text(client, block_size, 2 * block_size).value_or(""),
+            cluster.plain_text + cluster.referenced_text);
+  ASSERT_OK(cluster.write_text(client, cluster.plain_text));
+  ASSERT_OK(cluster.fold_disk("recovered"));
+  EXPECT_OK(cluster.check_contents(1, "recovered", cluster.plain_text + cluster.plain_text));
 }
 
 Status expire_for_a_minute(DiskCluster& cluster) {
