@@ -98,6 +98,7 @@ Generated by `scripts/index-journal`.
 | [Repair gave a lost node's data to a full node](bugs/repair-chooses-full-node.md) | 2027-01-10 | fixed |
 | [Repair filled a half-empty cluster until writes failed](bugs/repair-fills-the-cluster.md) | 2027-01-10 | fixed |
 | [A repair put crossed the floor of the clients' space](bugs/repair-put-crosses-floor.md) | 2027-01-10 | fixed |
+| [Beside a full node, a replaced node never got its copies back](bugs/repair-waits-for-full-owner.md) | 2027-01-10 | fixed |
 | [A device that filled right after the first puts could not be compacted](bugs/reserve-file-follows-first-puts.md) | 2027-01-10 | fixed |
 | [A restored shard made the next start replay every pack](bugs/restoration-resets-replay-position.md) | 2027-01-10 | fixed |
 | [Fragments that a lost node brought back were not collected](bugs/returned-fragments-stay.md) | 2027-01-09 | fixed |

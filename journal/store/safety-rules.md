@@ -20,6 +20,7 @@ The linked entry says what happens without the rule. A row without a rule contin
 | | `store.save_loss_before_publishing` | `store_cluster`: `RestartDoesNotReviveAPublishedLoss` | [simulator](../testing/decisions/simulator.md) |
 | | `store.lost_directory_fails_device` | `store`: `DirectoryWithoutFilesFailsTheDeviceOnceAScrubHasFoundIt` | [lost directory](bugs/lost-directory-stays-healthy.md) |
 | A purge frees stripes on devices that other files have filled. | `store.stripes_borrow_reserve_file` | `store_cluster`: `StripesAreCompactedOnDevicesThatOtherFilesHaveFilled` | [filled devices](bugs/stripes-stay-on-filled-devices.md) |
+| A repair or a drain does not wait for a full owner while others have space. | `store.blocked_partition_leaves_full_owner` | `store_cluster`: `NodeIsRefilledOrDrainedBesideAFullNode` | [full owner](bugs/repair-waits-for-full-owner.md) |
 | An overload of reads ends with its cause. | `store.overload_is_not_hedged` | `store_cluster`: `ThroughputLevelsOffAndTheQueuesDrain` | [read overload](bugs/read-overload-never-ends.md) |
 | | `store.read_waits_in_advancing_queue` | `store_cluster`: `ReadWaitsBehindTheReadsOfOtherClients` | [read overload](bugs/read-overload-never-ends.md) |
 | A root refers to no copy beyond an offset that etcd has, and a starting node compares itself with those. | `store.root_follows_recorded_offsets` | `store_cluster`: `ShortRollbackOfTwoNodesIsRepaired`; `disk`: `NodeReportsTheRollbackOfAFoldOrACreation` | [durable-offsets](decisions/durable-offsets.md) |

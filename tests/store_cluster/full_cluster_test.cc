@@ -2,7 +2,6 @@
 
 #include "store/placement/space_budget.h"
 #include "store_cluster/stripe_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::store {
@@ -278,7 +277,10 @@ Status narrow_beside_full_node(uint64_t seed, Duration fill_delay) {
   cluster.run_for(fill_delay);
   limit_free_space(cluster, NodeId{5}, 0);
   cluster.remove_node(NodeId{6});
-  cluster.run_for(70s);
+  cluster.run_for(60s);
+  // The node has given up the partitions whose repair it refused, and so has freed some space.
+  limit_free_space(cluster, NodeId{5}, 0);
+  cluster.run_for(10s);
   EXPECT_TRUE(cluster.get_placement().has_full_nodes());
   const GcEpoch epoch = cluster.begin_epoch();
   VARVE_RETURN_IF_ERROR(cluster.try_collect_garbage(epoch, blocks));
@@ -341,8 +343,37 @@ TEST(FullClusterTest, RepairLeavesANodeThatFillsAfterTheLoss) {
   limit_free_space(cluster, NodeId{2}, 0);
   cluster.get_store_host(NodeId{2}).resume();
   cluster.run_for(3min);
-  expect_known_failure("store node 2 is full, and accepts no repair",
-                       [&] { return cluster.wait_until_repaired(); });
+  EXPECT_OK(cluster.check_repair(blocks));
+}
+
+// The node holds copies in place of the full owner, which refuses them.
+TEST(FullClusterTest, NodeIsRefilledOrDrainedBesideAFullNode) {
+  for (const bool is_drained : {false, true}) {
+    expect_rule_is_necessary(
+        "store.blocked_partition_leaves_full_owner", "has not ended", [=]() -> Status {
+          StoreCluster cluster;
+          VARVE_RETURN_IF_ERROR(cluster.put(cluster.create_objects(2000)));
+          for (int round = 0; round < 2; ++round) {
+            limit_free_space(cluster, NodeId{2}, 0);
+            cluster.run_for(5s);
+          }
+          const auto blocks = cluster.create_objects(600);
+          VARVE_RETURN_IF_ERROR(cluster.put(blocks));
+          cluster.run_for(3s);
+          if (is_drained) {
+            set_draining(cluster, NodeId{3}, true);
+          } else {
+            VARVE_RETURN_IF_ERROR(cluster.wipe_and_restart_node(NodeId{3}));
+          }
+          cluster.run_for(30s);
+          const StoreStatus status = cluster.read_status();
+          if (status.under_replicated_partition_count > 0 ||
+              status.nodes.at(NodeId{3}).is_drained != is_drained) {
+            return absl::InternalError("the repair or the drain has not ended");
+          }
+          return cluster.check_copy_counts(blocks, 3, 4);
+        });
+  }
 }
 
 // Returns the bytes that the nodes gain if interrupt runs after the first victims were selected.

@@ -13,4 +13,4 @@ A node that joins or returns gets its share whatever is full, since it may still
 
 **Tests.** `RepairAvoidsANodeThatOtherFilesHaveFilled` and `RepairOfStripesAvoidsANodeThatOtherFilesHaveFilled`.
 
-**Open.** A node that fills after the assignment keeps it (KI-86, `RepairLeavesANodeThatFillsAfterTheLoss`). A node that was avoided gets its full share only at the next change of the members.
+A node that fills after the assignment [now loses it](repair-waits-for-full-owner.md). A node that was avoided gets its full share only at the next change of the members.

@@ -41,6 +41,22 @@ class PartitionAssigner {
     }
   }
 
+  void replace_full_owners(const BlockedPartitions& blocked) {
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      for (Candidate*& slot : slots_[partition]) {
+        if (!blocked.partitions[partition] || slot == nullptr || !slot->is_full) continue;
+        Candidate* target = nullptr;
+        for (auto& [id, candidate] : candidates_) {
+          if (blocked.target_ids.contains(id) && can_own(partition, candidate, slot) &&
+              (target == nullptr || candidate.get_next_load() < target->get_next_load())) {
+            target = &candidate;
+          }
+        }
+        assign_slot(partition, slot, target);
+      }
+    }
+  }
+
   void write_owners(PartitionTable& table) const {
     for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
       std::ranges::transform(slots_[partition], table.entries[partition].owners.begin(),
@@ -168,6 +184,13 @@ void assign_partitions(PartitionTable& table, const std::set<NodeId>& full_ids) 
   PartitionAssigner assigner(table, full_ids);
   assigner.fill_unassigned_slots();
   assigner.balance_load();
+  assigner.write_owners(table);
+}
+
+void move_blocked_partitions(PartitionTable& table, const BlockedPartitions& blocked) {
+  PartitionAssigner assigner(table, blocked.full_ids);
+  assigner.fill_unassigned_slots();
+  assigner.replace_full_owners(blocked);
   assigner.write_owners(table);
 }
 

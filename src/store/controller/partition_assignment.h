@@ -13,4 +13,14 @@ namespace varve::store {
 // Thread: any; it is pure computation, of some tens of milliseconds for 200 members.
 void assign_partitions(PartitionTable& table, const std::set<NodeId>& full_ids = {});
 
+// Partitions whose repair or handoff cannot end while members of full_ids own them.
+struct BlockedPartitions {
+  PartitionSet partitions;
+  std::set<NodeId> full_ids;
+  std::set<NodeId> target_ids;  // The members that have space for them.
+};
+
+// Replaces each full owner of those partitions with a target, if the failure domains allow one.
+void move_blocked_partitions(PartitionTable& table, const BlockedPartitions& blocked);
+
 }  // namespace varve::store

@@ -24,6 +24,8 @@ constexpr Duration min_update_interval = 100ms;
 constexpr Duration max_update_interval = 5s;
 // Each departure adds a comparison to the transaction that updates the table.
 constexpr size_t max_departure_count = meta::max_guarded_operation_count - 2;
+// An unresponsive node delays an update of the table by this much.
+constexpr Duration report_timeout = 250ms;
 constexpr Duration scrub_poll_timeout = 10s;
 
 std::map<NodeId, meta::NodeRecord> get_store_nodes(const meta::Membership& membership) {
@@ -116,6 +118,39 @@ Task<Result<std::set<NodeId>>> list_avoided_members(meta::MetaStore& meta,
   co_return full_ids;
 }
 
+// A put replaces a full owner with a fallback node, but repair and handoff send only to owners. So
+// a partition leaves a full owner that refuses the copies on which its repair or a drain depends.
+Task<BlockedPartitions> find_blocked_partitions(meta::NodeContext context,
+                                                const PartitionTable& table,
+                                                const RedundancyLedger& ledger) {
+  BlockedPartitions blocked;
+  const auto is_draining = [](const auto& member) { return member.second.is_draining; };
+  if ((!ledger.has_debts() && std::ranges::none_of(table.members, is_draining)) ||
+      !is_rule_enforced("store.blocked_partition_leaves_full_owner")) {
+    co_return blocked;
+  }
+  const Result<meta::ListResult> full_keys = co_await context.meta.list(full_node_key_prefix);
+  if (!full_keys.ok() || full_keys->entries.empty()) co_return blocked;
+  const Result<StoreStatus> status = co_await get_store_status(context, report_timeout);
+  if (!status.ok() || status->table_version != table.version) co_return blocked;
+  for (const auto& [id, node] : status->nodes) {
+    const StoreReport& report = node.report;
+    if (report.is_full()) blocked.full_ids.insert(id);
+    // Otherwise nearly full members would pass the partitions to each other without end.
+    if (node.is_usable() && !report.is_full() &&
+        report.available_bytes() > compute_narrowing_floor(report.capacity_bytes()) * 3 / 2) {
+      blocked.target_ids.insert(id);
+    }
+    for (const uint32_t partition : report.refused_partitions()) {
+      if (partition < partition_count &&
+          (table.members.at(id).is_draining || !ledger.get_partition(partition).debts.empty())) {
+        blocked.partitions.set(partition);
+      }
+    }
+  }
+  co_return blocked;
+}
+
 Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, NodeId id,
                                                  std::string address, ScrubPhase phase) {
   StoreScrubRequest request;
@@ -170,11 +205,15 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
   }
   VARVE_CO_ASSIGN_OR_RETURN(const std::set<NodeId> full_ids,
                             co_await list_avoided_members(context.meta, table.members, members));
+  BlockedPartitions blocked;
+  if (ledger && members == table.members)
+    blocked = co_await find_blocked_partitions(context, table, *ledger);
   const TableVersion version = table.version;
   const PlacementUpdate update = co_await run_in_worker(
-      [layout, full_ids, table = std::move(table), ledger = std::move(ledger),
+      [layout, full_ids, blocked, table = std::move(table), ledger = std::move(ledger),
        members = std::move(members), holdings = std::move(holdings)] {
-        return compute_placement_update(table, ledger, members, holdings, layout, full_ids);
+        return compute_placement_update(table, ledger, members, holdings, layout, full_ids,
+                                        blocked);
       });
 
   std::string ledger_value = update.ledger ? update.ledger->serialize() : "";

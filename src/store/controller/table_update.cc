@@ -42,13 +42,15 @@ std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
                                                  std::map<NodeId, TableMember> members,
                                                  const ClusterHoldings& holdings,
                                                  BlockLayout layout,
-                                                 const std::set<NodeId>& full_ids) {
+                                                 const std::set<NodeId>& full_ids,
+                                                 const BlockedPartitions& blocked) {
   const bool is_first_table = table.version == TableVersion{};
   if (is_first_table && members.size() < copy_count) return std::nullopt;
   PartitionTable next = table;
   next.version = get_next(table.version);
   next.members = std::move(members);
   if (next.members != table.members) assign_partitions(next, full_ids);
+  if (blocked.partitions.any()) move_blocked_partitions(next, blocked);
   next.layout = layout;
   assign_stripe_groups(table, next, full_ids);
 
@@ -87,9 +89,10 @@ PlacementUpdate compute_placement_update(const PartitionTable& table,
                                          std::optional<RedundancyLedger> ledger,
                                          std::map<NodeId, TableMember> members,
                                          const ClusterHoldings& holdings, BlockLayout layout,
-                                         const std::set<NodeId>& full_ids) {
+                                         const std::set<NodeId>& full_ids,
+                                         const BlockedPartitions& blocked) {
   std::optional<PartitionTable> next =
-      compute_next_table(table, std::move(members), holdings, layout, full_ids);
+      compute_next_table(table, std::move(members), holdings, layout, full_ids, blocked);
   if (ledger) {
     record_debts(*ledger, table, next ? *next : table, holdings);
     clear_repaired_debts(*ledger, table, next ? *next : table, holdings);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "store/controller/partition_assignment.h"
 #include "store/placement/node_holdings.h"
 #include "store/placement/redundancy_ledger.h"
 
@@ -12,7 +13,8 @@ std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
                                                  std::map<NodeId, TableMember> members,
                                                  const ClusterHoldings& holdings,
                                                  BlockLayout layout = BlockLayout::replicas,
-                                                 const std::set<NodeId>& full_ids = {});
+                                                 const std::set<NodeId>& full_ids = {},
+                                                 const BlockedPartitions& blocked = {});
 
 // One transaction must write both.
 struct PlacementUpdate {
@@ -26,6 +28,7 @@ PlacementUpdate compute_placement_update(const PartitionTable& table,
                                          std::optional<RedundancyLedger> ledger,
                                          std::map<NodeId, TableMember> members,
                                          const ClusterHoldings& holdings, BlockLayout layout,
-                                         const std::set<NodeId>& full_ids = {});
+                                         const std::set<NodeId>& full_ids = {},
+                                         const BlockedPartitions& blocked = {});
 
 }  // namespace varve::store

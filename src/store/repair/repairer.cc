@@ -105,6 +105,17 @@ Task<> Repairer::adopt_unlisted_partitions() {
   admission_.finish_adoption();
 }
 
+std::vector<PartitionIndex> Repairer::list_refused_partitions() const {
+  const auto is_refused = [now = context_.runtime.get_monotonic_time()](const RepairRange& range) {
+    return std::ranges::max(range.space_retry_times) > now;
+  };
+  std::vector<PartitionIndex> partitions;
+  for (const auto& [partition, repair] : repairs_) {
+    if (std::ranges::any_of(repair.ranges, is_refused)) partitions.push_back(partition);
+  }
+  return partitions;
+}
+
 Task<> Repairer::repair_continuously() {
   while (true) {
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();

@@ -24,6 +24,8 @@ class Repairer {
   }
   // See StoreReport.spread_partitions.
   std::vector<PartitionIndex> list_spread_partitions() const;
+  // See StoreReport.
+  std::vector<PartitionIndex> list_refused_partitions() const;
 
  private:
   using Targets = std::bitset<target_count>;
