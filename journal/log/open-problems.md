@@ -1,6 +1,6 @@
 # Open problems
 
-Unfinished work, and failures without a test. Delete a line when it is fixed. Bugs with a test are [known issues](../../docs/known-issues.md).
+Unfinished work, and failures without a test. Delete a line when it is fixed. Bugs with a test are [known issues](../../README.md#known-issues).
 
 ## The acknowledgement path
 

@@ -1,4 +1,4 @@
-"""docs/guarantees.md names a test for each promise, and known-issues.md one for each bug."""
+"""docs/guarantees.md names a test for each promise, and the README one for each known bug."""
 
 import re
 
@@ -28,7 +28,7 @@ def test_known_issues_name_exactly_the_tests_that_are_expected_to_fail():
     for path in REPOSITORY.glob("tests/**/*.py"):
         expected_names.update(re.findall(r"(?ms)^@pytest.mark.xfail.*?^def (\w+)",
                                          path.read_text()))
-    page = (REPOSITORY / "docs/known-issues.md").read_text().split("## Without a test")[0]
+    page = (REPOSITORY / "README.md").read_text().split("## Known issues")[1]
     last_cells = "".join(re.findall(r"(?m)\|([^|]*)\|$", page))
     assert set(re.findall("`(.+?)`", last_cells)) == expected_names
 
