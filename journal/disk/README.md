@@ -96,6 +96,7 @@ Generated by `scripts/index-journal`.
 | [Refused writes starved reads through a gateway](bugs/reads-behind-refused-writes.md) | 2027-01-09 | fixed |
 | [Recovered entries did not count against the bound on unfolded data](bugs/recovered-entries-outside-bound.md) | 2027-01-09 | fixed |
 | [A takeover revoked the attachment that `disk attach --force` had just returned](bugs/recovered-join-revokes-forced-attachment.md) | 2027-01-10 | fixed |
+| [A second restore to the same state counted the whole disk toward the history quota](bugs/repeated-restore-counts-whole-disk.md) | 2027-01-10 | fixed |
 | [A replay failed with `not_found` during a partition](bugs/replay-fails-during-partition.md) | 2027-01-09 | fixed |
 | [A restore of several disks to one time broke the order of writes](bugs/restore-of-several-disks-broke-write-order.md) | 2027-01-10 | fixed |
 | [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |

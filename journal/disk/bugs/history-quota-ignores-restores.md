@@ -9,7 +9,7 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 **Cause.** The quota counted retained writes and snapshots. A restore entry retains a whole state after its source has expired. Each restore beyond the quota also gave a new allowance.
 
 **Fix.** The disk's record lists its restored states. From the expiry of its source until that of its restore, each counts like a snapshot, so an undo of a few writes counts only those.
-Beyond 32 states, neighbors are merged into their sum. No restore gives an allowance while such states and snapshots alone exceed the quota.
+Beyond 32 entries, restores to one state are merged, or else neighbors into their sum. No restore gives an allowance while such states and snapshots alone exceed the quota.
 
 Adding the replaced state to the entry's totals was rejected: it changes the history's format, and counts the whole disk for a full retention after every restore.
 

@@ -15,6 +15,31 @@ constexpr uint64_t throttling_margin_divisor = 10;
 // Bounds a disk's record.
 constexpr int max_restored_state_count = 32;
 
+// Merges the two closest restores to one state. Returns false if all states differ.
+bool merge_equal_states(DiskRecord& disk) {
+  auto& states = *disk.mutable_restored_states();
+  std::optional<std::tuple<uint64_t, int, int>> closest;  // The span, and both indexes.
+  for (int later = 0; later < states.size(); ++later) {
+    for (int earlier = 0; earlier < later; ++earlier) {
+      if (states[earlier].is_merged() || states[later].is_merged() ||
+          states[earlier].restore_sequence() != states[later].source_sequence()) {
+        continue;
+      }
+      const std::tuple pair(states[later].restore_sequence() - states[earlier].source_sequence(),
+                            earlier, later);
+      closest = std::min(closest.value_or(pair), pair);
+    }
+  }
+  if (!closest) return false;
+  const auto [span, earlier, later] = *closest;
+  RestoredState& merged = states[later];
+  merged.set_source_sequence(states[earlier].source_sequence());
+  merged.set_changed_bytes(states[earlier].changed_bytes());
+  merged.set_private_bytes(std::max(merged.private_bytes(), states[earlier].private_bytes()));
+  states.DeleteSubrange(earlier, 1);
+  return true;
+}
+
 // Merges the two neighbors that span the fewest entries, whose sum then counts for the shortest
 // time.
 void merge_closest_states(DiskRecord& disk) {
@@ -81,22 +106,28 @@ Task<Result<RestoredState>> describe_restored_state(history::HistoryContext& con
   co_return state;
 }
 
-void add_restored_state(DiskRecord& disk, RestoredState state, SequenceNumber oldest_sequence) {
-  auto& states = *disk.mutable_restored_states();
-  // The state just after a restore is that of its source.
-  const auto equal = std::ranges::find_if(states, [&](const RestoredState& other) {
-    return !other.is_merged() && (other.source_sequence() == state.source_sequence() ||
-                                  other.restore_sequence() == state.source_sequence());
-  });
-  if (equal != states.end()) {
-    state.set_source_sequence(equal->source_sequence());
-    state.set_changed_bytes(equal->changed_bytes());
-    states.erase(equal);
+SequenceNumber find_last_equal_state(const DiskRecord& disk, SequenceNumber sequence,
+                                     SequenceNumber oldest_sequence) {
+  for (const RestoredState& state : disk.restored_states()) {
+    if (!state.is_merged() && SequenceNumber{state.source_sequence()} == sequence &&
+        SequenceNumber{state.restore_sequence()} > oldest_sequence) {
+      sequence = SequenceNumber{state.restore_sequence()};
+    }
   }
+  return sequence;
+}
+
+void add_restored_state(DiskRecord& disk, RestoredState state, uint64_t changed_bytes,
+                        SequenceNumber oldest_sequence) {
+  // No state in between lacks more of it than the writes have replaced.
+  if (state.previous_restore_sequence() <= state.source_sequence())
+    state.set_private_bytes(std::min(state.private_bytes(), changed_bytes - state.changed_bytes()));
+  auto& states = *disk.mutable_restored_states();
   while (!states.empty() && SequenceNumber{states[0].restore_sequence()} <= oldest_sequence)
     states.erase(states.begin());
-  if (state.private_bytes() > 0) *states.Add() = std::move(state);
-  if (states.size() > max_restored_state_count) merge_closest_states(disk);
+  *states.Add() = std::move(state);
+  if (states.size() > max_restored_state_count && !merge_equal_states(disk))
+    merge_closest_states(disk);
 }
 
 uint64_t estimate_snapshot_bytes(std::vector<SnapshotRecord> snapshots, const DiskRecord& disk,

@@ -27,8 +27,14 @@ Task<Result<RestoredState>> describe_restored_state(history::HistoryContext& con
                                                     const history::DiskHead& head,
                                                     SequenceNumber sequence,
                                                     const history::Checkpoint& checkpoint);
+// Returns the last retained restore of disk that has led to the state at sequence, or else
+// sequence.
+SequenceNumber find_last_equal_state(const DiskRecord& disk, SequenceNumber sequence,
+                                     SequenceNumber oldest_sequence);
 // Adds state to the bounded list of disk, and drops the states whose restores have expired.
-void add_restored_state(DiskRecord& disk, RestoredState state, SequenceNumber oldest_sequence);
+// changed_bytes is as of its restore.
+void add_restored_state(DiskRecord& disk, RestoredState state, uint64_t changed_bytes,
+                        SequenceNumber oldest_sequence);
 // Bounds the data that only the snapshots and the restored states from before the disk's oldest
 // state retain.
 uint64_t estimate_snapshot_bytes(std::vector<SnapshotRecord> snapshots, const DiskRecord& disk,

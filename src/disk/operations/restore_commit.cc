@@ -138,9 +138,9 @@ class RestoreCommit {
         const history::HistoryUpdate update,
         convert_missing_to_conflict(co_await history->prepare_update(std::move(change), writer)));
     const DiskRecord& record = held_disks_[index].record;
-    DiskRecord result = co_await make_restore_change(context_.meta, record, update.head,
-                                                     history->get_head().oldest_sequence,
-                                                     intent.source_state(), now.wall_time);
+    DiskRecord result =
+        co_await make_restore_change(context_.meta, context_.history, record, history->get_head(),
+                                     update.head, intent.source_state(), now.wall_time);
     result.set_id(record.id());
     result.set_name(record.name());
     result.set_head(serialize_hash(update.head_hash));

@@ -62,8 +62,8 @@ Task<Status> publish_entries(OwnedStream& stream, OwnedDisk& disk, meta::Operati
   if (change.restored_state) {
     apply_restore_change(
         record, co_await make_restore_change(
-                    state.context.meta, record, publication.get_prepared_head(disk),
-                    disk.history->get_head().oldest_sequence, *std::move(change.restored_state),
+                    state.context.meta, state.context.history, record, disk.history->get_head(),
+                    publication.get_prepared_head(disk), *std::move(change.restored_state),
                     state.context.get_cluster_time().wall_time));
   } else {
     change_size(record, change.size_bytes);

@@ -31,13 +31,16 @@ class DiskModel {
     states_.push_back(state);
   }
   void restore(uint64_t sequence) {
+    sequence = get_value(
+        find_last_equal_state(record_, SequenceNumber{sequence}, SequenceNumber{oldest_sequence_}));
     RestoredState restored;
     restored.set_source_sequence(sequence);
     restored.set_restore_sequence(states_.size());
     restored.set_previous_restore_sequence(record_.last_restore_sequence());
     restored.set_private_bytes(block_count * block_size);
     restored.set_changed_bytes(states_[sequence].stored_block_count * block_size);
-    add_restored_state(record_, restored, SequenceNumber{oldest_sequence_});
+    add_restored_state(record_, restored, states_.back().stored_block_count * block_size,
+                       SequenceNumber{oldest_sequence_});
     record_.set_last_restore_sequence(states_.size());
     states_.push_back({states_[sequence].blocks, states_.back().stored_block_count});
   }
@@ -78,7 +81,10 @@ TEST(HistoryQuotaTest, BoundsTheBlocksThatOnlyRestoresRetainWithABoundedRecord) 
     for (int step = 0; step < 1000; ++step) {
       const uint64_t entry_count = disk.get_last_sequence() - disk.get_oldest_sequence();
       if (random() % restore_period == 0) {
-        disk.restore(disk.get_oldest_sequence() + random() % (entry_count + 1));
+        // Some seeds often return to a few states, which snapshots may have kept.
+        disk.restore(random() % 4 < seed % 4 && step > 8
+                         ? DiskModel::block_count + random() % 3
+                         : disk.get_oldest_sequence() + random() % (entry_count + 1));
       } else {
         disk.write_block(random() % DiskModel::block_count);
       }
@@ -101,6 +107,33 @@ TEST(HistoryQuotaTest, UndoOfAFewWritesCountsOnlyThoseOnceTheyHaveExpired) {
     disk.expire_until(sequence + expired_count);
     EXPECT_EQ(disk.estimate_restored_block_count(), expired_count);
   }
+}
+
+TEST(HistoryQuotaTest, RepeatedRestoresToOneStateCountOnlyTheWritesBetweenThem) {
+  for (const int restore_count : {2, 100}) {
+    DiskModel disk;
+    const uint64_t sequence = disk.get_last_sequence();
+    for (int count = 0; count < restore_count; ++count) {
+      disk.write_block(count % DiskModel::block_count);
+      disk.restore(sequence);
+    }
+    while (disk.get_oldest_sequence() < disk.get_last_sequence()) {
+      disk.expire_until(disk.get_oldest_sequence() + 1);
+      ASSERT_LE(disk.estimate_restored_block_count(), 1) << "restore_count=" << restore_count;
+    }
+  }
+}
+
+TEST(HistoryQuotaTest, RestoreToAnOldestStateThatIsARestoreCountsOnlyTheLaterWrites) {
+  DiskModel disk;
+  disk.write_block(0);
+  disk.restore(disk.get_oldest_sequence());
+  disk.expire_until(disk.get_last_sequence());
+  disk.write_block(0);
+  disk.restore(disk.get_oldest_sequence());
+  EXPECT_EQ(disk.estimate_restored_block_count(), 0);
+  disk.expire_until(disk.get_oldest_sequence() + 1);
+  EXPECT_EQ(disk.estimate_restored_block_count(), 1);
 }
 
 }  // namespace
