@@ -288,6 +288,14 @@ gc::UnusedDirectories find_unused_directories(const NodeConfig& node) {
   if (node.has_role("store")) {
     for (const std::string& path : node.get_store_directories()) used_paths.emplace_back(path);
   }
+  // A directory that contains one in use is in use too, by the configured path and the real one.
+  for (const Path& directory : node.list_device_directories()) used_paths.push_back(directory);
+  for (const Path& used_path : std::vector(used_paths)) {
+    std::error_code error;
+    for (Path path : {used_path, std::filesystem::canonical(used_path, error)}) {
+      for (; path.has_relative_path(); path = path.parent_path()) used_paths.push_back(path);
+    }
+  }
   // A link or a second mount gives a directory in use another path.
   const auto is_unused = [&](const Path& path) {
     std::error_code error;

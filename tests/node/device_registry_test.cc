@@ -243,5 +243,19 @@ TEST(DeviceRegistryTest, FindsUnusedDirectoriesButNoAliasOfOneInUse) {
   EXPECT_EQ(unused.store_paths.size(), 3);
 }
 
+TEST(DeviceRegistryTest, DirectoryThatIsOrContainsAConfiguredOneIsInUse) {
+  Devices devices;
+  for (const char* name : {"a/store/store", "b/store/inner/store", "c/store/inner/store"})
+    std::filesystem::create_directories(devices.get_path(name));
+  std::filesystem::create_directory_symlink(devices.get_path("c/store/inner"),
+                                            devices.get_path("link"));
+  NodeConfig node = devices.make_config({"a", "a/store", "b", "b/store/inner", "c", "link"});
+  node.roles = {"server"};
+  EXPECT_THAT(find_unused_directories(node).store_paths,
+              testing::UnorderedElementsAre(devices.get_path("a/store/store"),
+                                            devices.get_path("b/store/inner/store"),
+                                            devices.get_path("link/store")));
+}
+
 }  // namespace
 }  // namespace varve::node

@@ -11,4 +11,6 @@ Deleting them at the start could destroy last copies.
 
 **Tests.** `test_erasure_empties_directories_that_nodes_no_longer_use`, `FindsUnusedDirectoriesButNoAliasOfOneInUse`.
 
+**Regression** of 4f444e3, found by a model testing this fix. With `log_directory = "/x"`, the data directory `/x/store` counted as an unused store. The erasure tried to unlink its entries, and failed at the first, a directory. Now a directory that is or contains a configured one is in use (`DirectoryThatIsOrContainsAConfiguredOneIsInUse`). Files that an earlier store left directly in such a directory are not erased.
+
 **Cost.** One new request, which nodes of the previous release are not sent. A node with only the server role must be up too.
