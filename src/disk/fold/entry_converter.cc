@@ -176,7 +176,8 @@ Buffer EntryConverter::get_written_bytes(const Change& change, uint64_t block) c
 
 void EntryConverter::set_version(PartialBlock& partial, Buffer version) const {
   partial.is_byte_lost.assign(version.empty() ? block_size : 0, true);
-  partial.version = version.empty() ? zero_block_ : std::move(version);
+  partial.version = std::move(version);
+  if (partial.version.empty()) partial.version = zero_block_;
 }
 
 void EntryConverter::patch_block(Change& change, uint64_t block, ByteSpan bytes, Hash& hash,
