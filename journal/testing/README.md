@@ -37,6 +37,7 @@ Generated by `scripts/index-journal`.
 | [A newcomer follows the procedures, and an operator tries the last changes](measurements/newcomer-and-operator-runs.md) | 2027-01-10 | recorded |
 | [Repeating the runs that had failed](measurements/repeated-fault-runs.md) | 2027-01-09 | recorded |
 | [Repeated runs of the suite, and a review of the changed tests](measurements/repeated-runs-and-changed-tests.md) | 2027-01-10 | recorded |
+| [A review of the tests changed since c9a4ca6](measurements/review-of-tests-changed-since-c9a4ca6.md) | 2027-01-10 | recorded |
 | [A review of the TLS records and of the changed tests](measurements/review-of-tls-records-and-changed-tests.md) | 2027-01-10 | recorded |
 | [A review of usage, the history quota and the changed tests](measurements/review-of-usage-and-changed-tests.md) | 2027-01-10 | recorded |
 | [The scheduled run with a stall limit](measurements/stall-limit.md) | 2027-01-10 | recorded |
