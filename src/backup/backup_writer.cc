@@ -120,7 +120,7 @@ Task<Result<SourceCatalog>> BackupWriter::read_catalog() {
   const CatalogVersion saved_version{state_.header.catalog_id(), state_.header.catalog_revision()};
   VARVE_CO_ASSIGN_OR_RETURN(SourceCatalog catalog, co_await source_.read_catalog(saved_version));
   VARVE_CO_ASSIGN_OR_RETURN(const std::optional<std::string> mismatch,
-                            co_await find_source_mismatch(source_, catalog, state_));
+                            co_await find_source_mismatch(source_, catalog, state_, shards_));
   if (mismatch) co_return source_error_ = absl::FailedPreconditionError(*mismatch);
   co_await select_disks(catalog);
   update_progress(catalog, catalog_time);

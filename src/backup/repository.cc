@@ -208,8 +208,14 @@ Task<Result<ValidState>> Repository::read_valid_state_at(WallTime time) {
   // An invalid successor may be what the backup had at time.
   if (damage.ok() && make_time(header.time_ns()) < time) {
     damage = end.damage;
-    if (header.number() != last.number())
-      damage = (co_await read_manifest(header.number() + 1)).status();
+    if (header.number() != last.number()) {
+      const Result<StoredManifest> successor = co_await read_manifest(header.number() + 1);
+      damage = successor.status();
+      if (damage.ok() && make_time(successor->message.header().time_ns()) <= time) {
+        co_return make_error(StatusCode::kUnavailable, "object '{}' was unreadable for a moment",
+                             get_manifest_key(header.number() + 1));
+      }
+    }
   }
   if (damage.ok()) co_return ValidState{std::move(state), {}};
   for (Status status = damage;; status = co_await advance_state(state, header.number())) {
@@ -289,7 +295,7 @@ Task<Status> Repository::commit_manifest(EncodedManifest encoded, bool ignores_d
       : make_lost_commit_error(header.number());
 }
 
-Task<Status> Repository::commit_final_manifest() {
+Task<Status> Repository::commit_final_manifest(bool accepts_damage) {
   // A process that has read a manifest before it was damaged looks only for later numbers, so a
   // second final manifest follows one that takes the number of an invalid one.
   for (bool needs_successor = false;;) {
@@ -297,12 +303,13 @@ Task<Status> Repository::commit_final_manifest() {
     VARVE_CO_ASSIGN_OR_RETURN(const ChainEnd end, co_await list_chain(numbers));
     const BackupState state{.header = end.last->message.header(), .hash = end.last->hash};
     if (state.header.is_final() && !needs_successor) co_return Status();
+    if (!accepts_damage) VARVE_CO_RETURN_IF_ERROR(end.damage);
     format::Manifest message;
     // It saves nothing, so it has the time of its predecessor.
     *message.mutable_header() = state.make_next_header({});
     message.mutable_header()->set_is_final(true);
     const Status status =
-        co_await commit_manifest(encode_manifest(std::move(message)), /*ignores_damage=*/true);
+        co_await commit_manifest(encode_manifest(std::move(message)), accepts_damage);
     if (absl::IsAborted(status)) continue;
     if (!status.ok() || end.damage.ok()) co_return status;
     needs_successor = true;

@@ -82,8 +82,9 @@ class Repository {
   // counts as one of another writer, unless ignores_damage. After any other error, the manifest may
   // be committed.
   Task<Status> commit_manifest(EncodedManifest encoded, bool ignores_damage = false);
-  // Ends the chain after its newest valid manifest, unless it has ended.
-  Task<Status> commit_final_manifest();
+  // Ends the chain after its newest valid manifest, unless it has ended. Unless accepts_damage, it
+  // fails if an invalid one follows that, since the final manifest would replace it for good.
+  Task<Status> commit_final_manifest(bool accepts_damage = false);
 
   Task<Result<std::vector<Buffer>>> read_frames(std::vector<FrameLocation> frames) {
     return resolver_.read_frames(std::move(frames));

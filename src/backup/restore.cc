@@ -172,8 +172,11 @@ Task<Result<DiskPosition>> update_standby_disk(Repository& repository, Target& t
   std::optional<uint64_t> base_generation;
   Result<TargetDisk> former = co_await target.read_disk(name);
   if (!absl::IsNotFound(former.status())) VARVE_CO_RETURN_IF_ERROR(former.status());
-  if (former.ok() && is_usable_base(*former, point)) {
-    if (former->tag == tag) co_return former->progress->position;
+  const bool has_former_format = former.ok() && former->tag && !former->progress &&
+                                 former->tag->generation <= tag.generation &&
+                                 former->size_bytes <= point.size_bytes();
+  if (has_former_format || (former.ok() && is_usable_base(*former, point))) {
+    if (former->tag == tag && !has_former_format) co_return former->progress->position;
     former_tag = *former->tag;
     const bool has_image_extents = former_tag.generation >= point.first_generation() ||
                                    !is_rule_enforced("backup.standby_applies_image_layers");
@@ -185,15 +188,23 @@ Task<Result<DiskPosition>> update_standby_disk(Repository& repository, Target& t
     VARVE_CO_ASSIGN_OR_RETURN(former, co_await target.read_disk(name));
     former->last_sequence = 0;  // Another process may have written to it already.
   }
-  VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(
-      name, former_tag, {tag.generation, {former->id, former->last_sequence}}));
+  if (!has_former_format) {
+    VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(
+        name, former_tag, {tag.generation, {former->id, former->last_sequence}}));
+  }
   uint64_t sent_write_count = 0;
   if (former->size_bytes < point.size_bytes()) {
     ++sent_write_count;
     VARVE_CO_RETURN_IF_ERROR(co_await target.grow_disk(name, point.size_bytes()));
   }
-  const Status status =
-      co_await fill_disk(repository, target, name, point, base_generation, sent_write_count);
+  // Under an earlier release a token could change the disk, so all of it is overwritten. Its former
+  // contents count only where the bucket has lost theirs.
+  Status status = co_await fill_disk(repository, target, name, point,
+                                     has_former_format ? 0 : base_generation, sent_write_count);
+  if (has_former_format && absl::IsDataLoss(status)) {
+    spdlog::warn("the copy of disk={} keeps its former blocks: {}", point.disk().name(), status);
+    status = co_await fill_disk(repository, target, name, point, base_generation, sent_write_count);
+  }
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisk disk, co_await target.read_disk(name));
   if (disk.id != former->id || disk.size_bytes != point.size_bytes() ||
       (disk.last_sequence > former->last_sequence + sent_write_count &&

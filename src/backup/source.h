@@ -59,6 +59,8 @@ class Source {
   virtual Task<Result<WallTime>> read_cluster_time() = 0;
   // A catalog that is older than saved_version replaces its id.
   virtual Task<Result<SourceCatalog>> read_catalog(CatalogVersion saved_version) = 0;
+  // False implies nothing, since the cluster's records of its past expire.
+  virtual Task<Result<bool>> has_existed_at(WallTime time) = 0;
   // Also finds a disk that is deleted, or is excluded from the backup.
   virtual Task<Result<bool>> has_disk(format::Disk disk) = 0;
   // Returns a sequence that includes every acknowledged write.

@@ -8,11 +8,25 @@ namespace {
 constexpr const char* remedy =
     "restore from this backup, and begin a new one with another prefix and `varve backup init`";
 
-// Disk ids are random, so no other cluster has one of them.
-Task<Result<bool>> has_any_saved_disk(Source& source, const SourceCatalog& catalog,
-                                      const BackupState& state) {
-  for (const SourceDisk& disk : catalog.disks) {
-    if (state.points.contains(disk.disk.id())) co_return true;
+// Looks for the evidence that needs no request. Disk ids are random, so no other cluster has one.
+bool is_catalog_of(const SourceCatalog& catalog, const BackupState& state) {
+  const uint64_t saved_id = state.header.catalog_id();
+  if (saved_id != 0 && saved_id == catalog.version.id) return true;
+  return std::ranges::any_of(
+      catalog.disks, [&](const SourceDisk& disk) { return state.points.contains(disk.disk.id()); });
+}
+
+// Without a saved id, a cluster that is older than the last manifest counts as its source.
+Task<Result<bool>> is_source_of(Source& source, const SourceCatalog& catalog,
+                                const BackupState& state) {
+  if (is_catalog_of(catalog, state)) co_return true;
+  if (state.header.catalog_id() == 0 && state.header.number() > 1) {
+    const WallTime time = make_time(state.header.time_ns());
+    if (std::ranges::any_of(catalog.disks,
+                            [&](const SourceDisk& disk) { return disk.creation_time < time; }))
+      co_return true;
+    VARVE_CO_ASSIGN_OR_RETURN(const bool has_existed, co_await source.has_existed_at(time));
+    if (has_existed) co_return true;
   }
   for (const auto& [disk_id, point] : state.points) {
     VARVE_CO_ASSIGN_OR_RETURN(const bool has_disk, co_await source.has_disk(point.disk()));
@@ -25,7 +39,8 @@ Task<Result<bool>> has_any_saved_disk(Source& source, const SourceCatalog& catal
 
 Task<Result<std::optional<std::string>>> find_source_mismatch(Source& source,
                                                               const SourceCatalog& catalog,
-                                                              const BackupState& state) {
+                                                              const BackupState& state,
+                                                              std::vector<Repository*> shards) {
   if (!is_rule_enforced("backup.source_continues_saved_catalog")) co_return std::nullopt;
   const uint64_t saved_id = state.header.catalog_id();
   const bool has_saved_id = saved_id != 0 && saved_id == catalog.version.id;
@@ -35,14 +50,24 @@ Task<Result<std::optional<std::string>>> find_source_mismatch(Source& source,
         "the cluster's etcd has returned to a state before the saved revision {}; {}",
         state.header.catalog_revision(), remedy);
   }
-  if (has_saved_id || state.points.empty()) co_return std::nullopt;
-  VARVE_CO_ASSIGN_OR_RETURN(const bool is_same_cluster,
-                            co_await has_any_saved_disk(source, catalog, state));
-  if (is_same_cluster) co_return std::nullopt;
+  VARVE_CO_ASSIGN_OR_RETURN(bool is_source, co_await is_source_of(source, catalog, state));
+  size_t point_count = state.points.size();
+  bool has_projects = !state.project_list.projects().empty();
+  for (size_t index = 0; index < shards.size() && !is_source; ++index) {
+    if (index == state.header.settings().shard_index()) continue;
+    BackupState other;
+    // The writer of that shard reports its damage.
+    const Status status = co_await shards[index]->update_state(other);
+    if (!is_invalid_object_error(status)) VARVE_CO_RETURN_IF_ERROR(status);
+    VARVE_CO_ASSIGN_OR_RETURN(is_source, co_await is_source_of(source, catalog, other));
+    point_count += other.points.size();
+    has_projects |= !other.project_list.projects().empty();
+  }
+  if (is_source || (point_count == 0 && !has_projects)) co_return std::nullopt;
   co_return fmt::format(
       "the cluster has the id of this backup's source, but another etcd and none of the {} saved "
       "disks; {}",
-      state.points.size(), remedy);
+      point_count, remedy);
 }
 
 }  // namespace varve::backup

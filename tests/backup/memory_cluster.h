@@ -60,6 +60,8 @@ class MemorySource : public Source {
     co_return Runtime::get_current().get_wall_time() + clock_offset;
   }
 
+  Task<Result<bool>> has_existed_at(WallTime time) override { co_return start_time < time; }
+
   Task<Result<bool>> has_disk(format::Disk description) override {
     co_return disks.contains(description.id());
   }
@@ -72,8 +74,8 @@ class MemorySource : public Source {
       if (disk.is_deleted) continue;
       const WallTime time = disk.states.at(get_folded_sequence(disk)).time;
       catalog.disks.push_back({disk.description, std::to_string(time.time_since_epoch().count()),
-                               disk.image_id, disk.folded_sequence.has_value(),
-                               disk.predecessor_id});
+                               disk.image_id, disk.folded_sequence.has_value(), disk.predecessor_id,
+                               start_time});
     }
     co_return catalog;
   }
@@ -127,6 +129,7 @@ class MemorySource : public Source {
 
   std::string cluster_id = "source";
   CatalogVersion version{.id = 1};
+  WallTime start_time;
   Duration clock_offset{};
   std::map<uint64_t, Disk> disks;
   format::ProjectList project_list;

@@ -195,8 +195,9 @@ class Standby {
     VARVE_RETURN_IF_ERROR(fixture_.simulator.run(repository_.update_state(state_)));
     return fixture_.simulator.run(update_standby(repository_, target, state_));
   }
-  Status promote_and_check() {
-    VARVE_RETURN_IF_ERROR(fixture_.simulator.run(repository_.commit_final_manifest()));
+  Status promote_and_check(bool accepts_damage = false) {
+    VARVE_RETURN_IF_ERROR(
+        fixture_.simulator.run(repository_.commit_final_manifest(accepts_damage)));
     VARVE_RETURN_IF_ERROR(fixture_.simulator.run(repository_.update_state(state_)));
     VARVE_RETURN_IF_ERROR(fixture_.simulator.run(promote_standby(repository_, target, state_)));
     return fixture_.check_target(target, state_);
@@ -310,6 +311,27 @@ TEST(StandbyTest, ConcurrentFollowersPublishNoWrongDisk) {
   });
 }
 
+TEST(StandbyTest, OverwritesADiskOfAnEarlierReleaseUnlessTheBucketHasLostItsBlocks) {
+  for (const bool loses_pack : {false, true}) {
+    BackupFixture fixture;
+    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+    ASSERT_OK(fixture.run_round());
+    Standby standby(fixture);
+    ASSERT_OK(standby.update_disks());
+    const std::string key = find_first_pack(fixture.bucket);
+    fixture.write_block(disk, 1);
+    ASSERT_OK(fixture.run_round());
+    MemoryTarget::Disk& copy = standby.target.disks.begin()->second;
+    copy.progress.reset();
+    if (loses_pack) {
+      fixture.bucket.objects.erase(key);
+    } else {
+      copy.contents[0] ^= 1;
+    }
+    EXPECT_OK(standby.promote_and_check());
+  }
+}
+
 TEST(StandbyTest, ARepeatedPromotionRefusesAChangedDisk) {
   BackupFixture fixture;
   fixture.add_filled_disk("disk", 4);
@@ -335,7 +357,8 @@ TEST(StandbyTest, IsPromotedAfterAnInvalidManifest) {
     fixture.bucket.add_version(get_manifest_key(invalid_number), Buffer::allocate_zeroed(4));
     Standby standby(fixture);
     standby.target = follower.target;
-    ASSERT_OK(standby.promote_and_check());
+    ASSERT_TRUE(absl::IsDataLoss(standby.promote_and_check()));
+    ASSERT_OK(standby.promote_and_check(/*accepts_damage=*/true));
     fixture.write_block(disk, 1);
     EXPECT_FALSE(fixture.run_round().ok());
     EXPECT_TRUE(fixture.read_header()->is_final());

@@ -111,6 +111,18 @@ TEST(ShardsTest, AMemberThatReturnsIsInItsGroup) {
   }
 }
 
+TEST(ShardsTest, AShardWithoutAPointRefusesAClusterThatIsDeployedAgain) {
+  ShardedFixture fixture;
+  ASSERT_OK(fixture.initialize());
+  fixture.add_filled_disk("disk", 4);
+  ASSERT_OK(fixture.run_shard(1));
+  ASSERT_OK(fixture.run_shard(2));
+  fixture.source.disks.clear();
+  fixture.source.version.id = 2;
+  for (uint32_t index = 0; index < shard_count; ++index)
+    EXPECT_TRUE(absl::IsFailedPrecondition(fixture.run_shard(index))) << index;
+}
+
 TEST(ShardsTest, AReusedNameDenotesTheNewerDisk) {
   ShardedFixture fixture;
   ASSERT_OK(fixture.initialize());

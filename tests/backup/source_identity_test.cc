@@ -26,6 +26,7 @@ TEST(SourceIdentityTest, RefusesAClusterThatIsDeployedAgain) {
         VARVE_RETURN_IF_ERROR(fixture.run_round());
         fixture.source.disks.clear();
         fixture.source.version = {id, 1000};
+        fixture.source.start_time = fixture.simulator.get_wall_time() + 1s;
         VARVE_RETURN_IF_ERROR(check_round_is_refused(fixture, "none of the 1 saved disks"));
       }
     }
@@ -41,6 +42,19 @@ TEST(SourceIdentityTest, RefusesAnEarlierRevision) {
   disk.states.pop_back();
   fixture.source.version.revision = 10;
   EXPECT_OK(check_round_is_refused(fixture, "before the saved revision"));
+}
+
+TEST(SourceIdentityTest, ContinuesAfterThePurgeOfAllDisksBeforeAnIdIsSaved) {
+  for (const uint64_t id : {0, 7}) {
+    BackupFixture fixture;
+    fixture.source.version.id = 0;
+    fixture.add_filled_disk("disk", 4);
+    ASSERT_OK(fixture.run_round());
+    fixture.source.disks.clear();
+    fixture.source.version.id = id;
+    ASSERT_OK(fixture.run_round());
+    EXPECT_TRUE(fixture.read_state()->points.empty());
+  }
 }
 
 TEST(SourceIdentityTest, ContinuesAcrossAnUpgradeAndTheRemovalOfAllDisks) {

@@ -13,3 +13,5 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 **Test.** `IsPromotedAfterAnInvalidManifest`, `test_standby_is_promoted_after_an_invalid_manifest`.
 
 **Cost.** None.
+
+**A model testing the fix** found that a 403 that began during a promotion had the newest manifest replaced without `--time`. Only a shard whose damage `--time` has accepted is now ended over an invalid manifest.

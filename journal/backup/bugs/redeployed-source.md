@@ -12,4 +12,6 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Test.** `SourceIdentityTest`, `test_cluster_that_is_deployed_again_replaces_no_point`, `test_salvaged_snapshot_of_etcd_replaces_no_point`.
 
-**Cost.** One etcd key, read in each round. Before version 4, a backup ends if all its disks are deleted and purged between two rounds.
+**Cost.** One etcd key, read in each round.
+
+**A model testing the fix** found that it looked only at its own shard. The purge of that shard's last disk ended a backup that had no id yet, and a shard without a point saved the empty cluster's projects. The evidence now covers all shards and, without a saved id, any disk or audit record that is older than the last manifest (`ContinuesAfterThePurgeOfAllDisksBeforeAnIdIsSaved`, `AShardWithoutAPointRefusesAClusterThatIsDeployedAgain`).

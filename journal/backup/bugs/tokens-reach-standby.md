@@ -13,3 +13,5 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 **Test.** `test_token_reaches_no_standby_disk_and_no_backup_saves_one`, `RewritesADiskThatAnotherClientHasChanged`, `AnImageWithATagThatATokenCanWriteIsNoBase`.
 
 **Cost.** Each existing standby disk is written once more. An update takes two more queries and one more change.
+
+**A model testing the fix** found that it deleted each disk of an earlier release before the download, which destroyed the only copy of a pack that the bucket had lost. Such a disk is now overwritten in place, and keeps its former blocks after a loss (`OverwritesADiskOfAnEarlierReleaseUnlessTheBucketHasLostItsBlocks`).

@@ -205,6 +205,15 @@ Task<Result<SourceCatalog>> ClusterSource::read_catalog(CatalogVersion saved_ver
   co_return catalog;
 }
 
+Task<Result<bool>> ClusterSource::has_existed_at(WallTime time) {
+  admin::Query query;
+  query.mutable_read_audit_log();
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await cluster_.admin.run_query(query));
+  co_return std::ranges::any_of(response.audit_records(), [&](const admin::AuditRecord& record) {
+    return record.claimed_at_ns() != 0 && make_time(record.claimed_at_ns()) < time;
+  });
+}
+
 Task<Result<bool>> ClusterSource::has_disk(format::Disk disk) {
   const Status status = (co_await cluster_.admin.describe_disk(get_qualified_name(disk))).status();
   if (absl::IsNotFound(status)) co_return false;

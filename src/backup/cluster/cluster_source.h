@@ -13,6 +13,7 @@ class ClusterSource : public Source {
   std::string get_cluster_id() const override { return cluster_.cluster_id; }
   Task<Result<WallTime>> read_cluster_time() override;
   Task<Result<SourceCatalog>> read_catalog(CatalogVersion saved_version) override;
+  Task<Result<bool>> has_existed_at(WallTime time) override;
   Task<Result<bool>> has_disk(format::Disk disk) override;
   Task<Result<uint64_t>> read_last_sequence(format::Disk disk) override;
   Task<Status> fold_writes(format::Disk disk, uint64_t sequence) override;

@@ -251,7 +251,7 @@ Task<Status> run_promote(Session& session, const PromoteArguments& arguments) {
   Plans plans = plan_shards(states, indexes);
   VARVE_CO_RETURN_IF_ERROR(co_await check_names_are_free(target, plans));
   VARVE_CO_RETURN_IF_ERROR(co_await apply_to_shards(*opened, plans, [&](uint32_t index) {
-    return opened->get_shards()[index]->commit_final_manifest();
+    return opened->get_shards()[index]->commit_final_manifest(!shards.damages[index].ok());
   }));
   VARVE_CO_ASSIGN_OR_RETURN(shards, co_await opened->read_states());
   VARVE_CO_RETURN_IF_ERROR(check_promoted_time(shards, arguments.time));
