@@ -18,6 +18,7 @@ TEST(StagingDiskTest, AnAbandonedStagingDiskReleasesItsQuota) {
   const std::string restore_name = "restore-0000000000000001-0000000000000002";
   ASSERT_OK(create_temporary_disk(cluster, "acme/import-1"));
   ASSERT_OK(create_temporary_disk(cluster, restore_name));
+  ASSERT_OK(create_temporary_disk(cluster, "restore-of-version-3"));
   for (int count = 0; count < 4; ++count) {
     cluster.write_text("acme/import-1", "data");
     cluster.run_for(40s);
@@ -26,6 +27,7 @@ TEST(StagingDiskTest, AnAbandonedStagingDiskReleasesItsQuota) {
   cluster.run_for(2min);
   EXPECT_EQ(cluster.expect_success({"GET", acme})["disk_count"], 0);
   EXPECT_OK(cluster.run(cluster.get_admin().describe_disk(restore_name)));
+  EXPECT_OK(cluster.run(cluster.get_admin().describe_disk("restore-of-version-3")));
 }
 
 TEST(StagingDiskTest, ListsTheHeadsInPagesOfOneRevision) {

@@ -1,6 +1,7 @@
 #include "backup/backup_fixture.h"
 #include "base/parse.h"
 #include "runtime/combinators.h"
+#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::backup {
@@ -330,6 +331,28 @@ TEST(StandbyTest, OverwritesADiskOfAnEarlierReleaseUnlessTheBucketHasLostItsBloc
     }
     EXPECT_OK(standby.promote_and_check());
   }
+}
+
+// The number of writes of an interrupted update is not recorded.
+TEST(StandbyTest, DetectsAnotherWriterDuringAnInterruptedUpdate) {
+  expect_known_failure("wrong contents", [] {
+    BackupFixture fixture;
+    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+    VARVE_RETURN_IF_ERROR(fixture.run_round());
+    Standby standby(fixture);
+    VARVE_RETURN_IF_ERROR(standby.update_disks());
+    fixture.write_block(disk, 1);
+    VARVE_RETURN_IF_ERROR(fixture.run_round());
+    fixture.bucket.should_fail = [](const std::string& key) {
+      return key.starts_with(pack_key_prefix);
+    };
+    standby.update_disks().IgnoreError();
+    fixture.bucket.should_fail = [](const std::string&) { return false; };
+    MemoryTarget::Disk& copy = standby.target.disks.begin()->second;
+    copy.contents[0] ^= 1;
+    ++copy.last_sequence;
+    return standby.promote_and_check();
+  });
 }
 
 TEST(StandbyTest, ARepeatedPromotionRefusesAChangedDisk) {

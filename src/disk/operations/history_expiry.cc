@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/project_name.h"
 #include "base/safety_rule.h"
 #include "base/staging_name.h"
 #include "disk/catalog/catalog.h"
@@ -27,7 +28,7 @@ namespace {
 constexpr size_t min_concurrent_stream_count = 32;
 constexpr size_t concurrent_stream_divisor = 8;
 constexpr size_t max_concurrent_disk_count = 16;
-// From its last write. A restore's disk holds no quota, and takes long to fill again.
+// From its last write. A restore waits for its bucket, and takes long to fill its disk again.
 constexpr Duration import_disk_lifetime = 1min;
 constexpr Duration restore_disk_lifetime = 1h;
 constexpr Duration scan_pause_per_disk = 5ms;
@@ -167,7 +168,9 @@ Task<Status> drop_owned_disk_if_expired(ServerContext& context, DiskRecord recor
 // time that it takes to connect again, or to publish the disk after the last write.
 Task<bool> is_abandoned(ServerContext& context, const DiskRecord& record) {
   if (record.is_deleted()) co_return true;
-  Duration lifetime = is_staging_name(record.name()) ? restore_disk_lifetime : import_disk_lifetime;
+  // Before cluster version 4, a restore's disk is in the project of the restored one.
+  const bool is_restore = get_local_name(record.name()).starts_with(restore_name_prefix);
+  Duration lifetime = is_restore ? restore_disk_lifetime : import_disk_lifetime;
   WallTime time{Duration(record.created_at_ns())};
   const auto head =
       co_await history::load_disk_head(context.history, parse_hash(record.head()).value_or(Hash()));
