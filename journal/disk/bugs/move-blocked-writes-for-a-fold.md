@@ -10,7 +10,8 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Fix.** During a release, the disk's writes go through the log and are never blocked. Once its references are folded, it is handed over.
 A disk without unfolded entries is handed over too if the running fold includes it, and a release checks its condition before it waits.
+The randomized test also showed that `disk move` reported a failure if its release succeeded after 30 s. It now tries the destination after each release.
 
-**Tests.** `DiskWritesWhileItsReferencesAreFolded`, `RandomMovesNeitherStallNorLoseAWrite`.
+**Tests.** `DiskWritesWhileItsReferencesAreFolded`, `MoveSucceedsAfterAFoldThatOutlastsItsTimeout`, `RandomMovesNeitherStallNorLoseAWrite`.
 
 **Cost.** Until the move, the disk's large writes are written to the log as well, and the next owner folds them.

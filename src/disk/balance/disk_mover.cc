@@ -60,11 +60,12 @@ Task<Status> move_disk_to_node(DiskServer& server, DiskId disk_id, NodeId destin
       context.options.operation_timeout, [&](bool) -> Task<Status> {
         const Status status = co_await acquire_disk_on_node(context, disk_id, destination,
                                                             context.options.operation_timeout);
-        if (absl::IsAborted(status)) {
-          VARVE_CO_RETURN_IF_ERROR(get_status(co_await server.call_owner(
-              make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS, guard))));
-        }
-        co_return status;
+        if (!absl::IsAborted(status)) co_return status;
+        VARVE_CO_RETURN_IF_ERROR(get_status(co_await server.call_owner(
+            make_release_request({disk_id, destination}, OwnerRequest::Release::ALWAYS, guard))));
+        // The release may have waited for a fold until after the time for retries.
+        co_return co_await acquire_disk_on_node(context, disk_id, destination,
+                                                context.options.operation_timeout);
       });
 }
 

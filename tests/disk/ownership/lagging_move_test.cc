@@ -47,7 +47,11 @@ class LaggingCluster : public DiskCluster {
     const Duration start_time = get_time();
     const Status status = write_reference(client_, text, reference);
     longest_stall = std::max(longest_stall, get_time() - start_time);
-    if (status.ok()) states_.push_back(text);
+    if (status.ok()) {
+      states_.push_back(text);
+    } else {
+      unacknowledged_text_ = text;
+    }
     return status;
   }
 
@@ -70,6 +74,11 @@ class LaggingCluster : public DiskCluster {
     VARVE_RETURN_IF_ERROR(*status);
     VARVE_ASSIGN_OR_RETURN(client_, attach(node_index, "moved"));
     longest_stall = std::max(longest_stall, get_time() - start_time);
+    // A write that was in flight when the disk left may have been applied.
+    if (const auto text = std::exchange(unacknowledged_text_, std::nullopt);
+        text && read_text(client_, 0, block_size).value_or("") == *text) {
+      states_.push_back(*text);
+    }
     return {};
   }
 
@@ -95,6 +104,7 @@ class LaggingCluster : public DiskCluster {
   TestClient client_;
   std::vector<TestClient> other_clients_;
   std::vector<std::string> states_;
+  std::optional<std::string> unacknowledged_text_;
   uint64_t block_count_ = 0;
   TaskGroup tasks_;
 };
@@ -121,6 +131,16 @@ TEST(LaggingMoveTest, DiskWritesWhileItsReferencesAreFolded) {
   ASSERT_OK(cluster.move_disk(1, /*is_writing=*/true));
   EXPECT_LT(cluster.longest_stall, max_stall);
   for (int cycle_index = 0; cycle_index < 2; ++cycle_index) ASSERT_OK(cluster.collect_garbage());
+  EXPECT_OK(cluster.check_after_takeover());
+}
+
+TEST(LaggingMoveTest, MoveSucceedsAfterAFoldThatOutlastsItsTimeout) {
+  LaggingCluster cluster;
+  ASSERT_OK(cluster.write_block(/*has_reference=*/true));
+  ASSERT_OK(cluster.add_backlog(0));
+  dynamic_cast<DelayedStoreClient&>(cluster.get_store(0))
+      .delay_next_put(store::ObjectClass::block, DiskServerOptions().operation_timeout);
+  ASSERT_OK(cluster.move_disk(1));
   EXPECT_OK(cluster.check_after_takeover());
 }
 
