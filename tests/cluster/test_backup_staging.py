@@ -145,7 +145,9 @@ def test_standby_keeps_its_disk_through_large_writes_and_a_growth(server, tmp_pa
             client.write(offset, os.urandom(MEBIBYTE))
     source.run("disk", "resize", "web", "--size", "4G")
     source.run("backup", "run", config, "--once")
-    wait_until(lambda: log_path.read_text().count("reached") == 2, "the second point was applied")
+    wait_until(lambda: log_path.read_text().count("reached") >= 2 and
+               [entry["size_bytes"] for entry in standby.run_json("disk", "list")] == [4 << 30],
+               "the second point was applied")
     assert "level=error" not in log_path.read_text()
     assert [entry["id"] for entry in standby.run_json("disk", "list")] == [disk["id"]]
 

@@ -23,7 +23,8 @@ def test_third_unresponsive_node_is_removed_only_with_force(cluster):
     assert cluster.get_status()["nodes"][4]["state"] == "lost"
     cluster.spawn("node-3", "node", "run", "--id", 3)
     wait_until(lambda: cluster.get_status()["nodes"][2]["state"] == "up", "node 3 was up")
-    cluster.run("node", "remove", 5, "--force")
+    wait_until(lambda: cluster.run("node", "remove", 5, "--force", check=False).returncode == 0,
+               "three nodes had journaled the removal")
 
 
 def test_status_reports_an_object_whose_third_holder_was_removed(start_cluster):
