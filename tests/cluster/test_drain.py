@@ -1,6 +1,10 @@
-"""`node drain --wait` beside other commands."""
+"""A drain beside other commands, and beside writes."""
 
-from local_cluster import wait_until
+import os
+import time
+
+from local_cluster import MEBIBYTE, wait_until
+from nbd_client import NbdClient
 
 
 def test_wait_fails_once_another_command_has_cancelled_the_drain(cluster):
@@ -10,3 +14,16 @@ def test_wait_fails_once_another_command_has_cancelled_the_drain(cluster):
     cluster.run("node", "drain", 1, "--cancel")
     assert process.wait(timeout=30) != 0
     assert "was cancelled" in (cluster.scratch_directory / "drain.log").read_text()
+
+
+def test_restarted_node_accepts_large_writes_beside_a_draining_one(start_cluster):
+    cluster = start_cluster("--nodes", 6, "--node-capacity", "4G")
+    cluster.run("node", "drain", 2)
+    for index in range(3):
+        cluster.create_disk(f"disk-{index}", MEBIBYTE)
+        cluster.nodes[1].kill()
+        cluster.start()
+        with NbdClient(cluster.nodes[1].address, f"disk-{index}") as client:
+            for _ in range(30):
+                client.write(0, os.urandom(128 * 1024))
+                time.sleep(0.05)  # The node samples another node's space every 0.5 s.
