@@ -34,6 +34,7 @@ Generated by `scripts/index-journal`.
 | [An independent test of payload stripes, drop lists and erasure](measurements/independent-test-of-payload-stripes.md) | 2027-01-10 | recorded |
 | [An independent test of the HTTP API, the recovery of etcd and dirty bitmaps](measurements/independent-test-of-the-api-and-recovery.md) | 2027-01-10 | recorded |
 | [An independent test of the redundancy ledger and durable offsets](measurements/independent-test-of-the-store.md) | 2027-01-10 | recorded |
+| [Independent tests of the fixes since c9a4ca6](measurements/independent-tests-of-the-fixes-since-c9a4ca6.md) | 2027-01-10 | recorded |
 | [A newcomer follows the procedures, and an operator tries the last changes](measurements/newcomer-and-operator-runs.md) | 2027-01-10 | recorded |
 | [Repeating the runs that had failed](measurements/repeated-fault-runs.md) | 2027-01-09 | recorded |
 | [Repeated runs of the suite, and a review of the changed tests](measurements/repeated-runs-and-changed-tests.md) | 2027-01-10 | recorded |

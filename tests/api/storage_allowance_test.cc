@@ -62,7 +62,7 @@ TEST(StorageAllowanceTest, ResponseThatExceedsOneValueOfEtcdIsReturnedOnAnyNode)
         {"POST", acme + "/disks",
          nlohmann::json{{"name", disk_name}, {"size_bytes", 4096}, {"shared", true}}.dump()});
     for (int host_index = 0; host_index < 64; ++host_index) {
-      cluster.expect_success({"POST", acme + "/disks/" + disk_name + "/attachments",
+      cluster.expect_success({"POST", fmt::format("{}/disks/{}/attachments", acme, disk_name),
                               nlohmann::json{{"host", name + std::to_string(host_index)}}.dump()});
     }
     restores.push_back({{"name", disk_name}, {"sequence", 0}, {"in_place", true}});

@@ -246,7 +246,7 @@ TEST(StandbyTest, RepeatsAnInterruptedUpdate) {
 
 TEST(StandbyTest, RewritesADiskThatAnotherClientHasChanged) {
   expect_rule_is_necessary("backup.standby_rewrites_changed_disk", "wrong contents", [] {
-    for (const bool has_new_point : {false, true}) {
+    for (const bool has_new_point : {true, false}) {
       BackupFixture fixture;
       MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
       VARVE_RETURN_IF_ERROR(fixture.run_round());

@@ -209,6 +209,7 @@ TEST(PayloadReadTest, BlocksOfADroppedStripeAreReadWithoutWaitingForAPausedNode)
     const auto locators = cluster.call(stripes.write_blocks(blocks, {}));
     ASSERT_OK(locators);
     std::vector<ManifestEntry> entries;
+    entries.reserve(blocks.size());
     for (size_t index = 0; index < blocks.size(); ++index)
       entries.push_back({blocks[index].hash, (*locators)[index]});
     const StripeId id = locators->front().fragment_id.stripe_id;

@@ -23,7 +23,7 @@ class RandomGuest {
  public:
   RandomGuest(uint32_t seed, uint32_t slot_count)
       : random_(seed), slot_count_(slot_count), image_(1 + 2 * slot_count) {
-    for (uint16_t head = 0; head < slot_count; ++head) free_heads_.insert(head);
+    for (uint32_t head = 0; head < slot_count; ++head) free_heads_.insert(head);
     // The indexes wrap during the run.
     taken_count_ = reaped_count_ = 65'000;
     image_[0] = uint32_t{reaped_count_} << 16;
@@ -86,7 +86,7 @@ class RandomGuest {
     if (added_head_ && ring.is_pending(*added_head_)) record_added_head();
     added_head_.reset();
     std::set<uint16_t> heads;
-    for (uint16_t head = 0; head < slot_count_; ++head) {
+    for (uint32_t head = 0; head < slot_count_; ++head) {
       if (ring.is_pending(head)) heads.insert(head);
     }
     ASSERT_EQ(heads, list_pending_heads());

@@ -17,3 +17,5 @@ Before version 4, the stream still stops if a cycle has begun since the write. S
 **Tests.** `UnreadableStripeStopsNoOtherDiskAndOutlastsCollection`, `UnavailableReferenceStopsNoOtherFoldOfASuccessor`, `TheirBlocksOutlastTheCycleDuringWhichTheyAreStored`.
 
 **Cost.** A failed publication reads up to four slices. A cycle reads the catalog once more for each fenced or deleted stream.
+
+**After merging** with slower searches for unfolded blocks, the test failed: the disk was skipped only in the third failed fold, after 37 s. A failure's duration now counts until the present read, so the second fold skips it.

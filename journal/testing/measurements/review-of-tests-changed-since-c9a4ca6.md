@@ -19,3 +19,5 @@ A model that wrote none of the changes read every hunk of `git diff -M c9a4ca6 -
 | `test_standby_keeps_its_disk_through_large_writes_and_a_growth` (new) | fragile | It waits for exactly two lines with `reached`, which count manifests and not points, so a round with two manifests would make it a race. Wait for the disk's new size and at least two lines. |
 | `test_gateway_whose_credential_has_expired_opens_no_further_connection` (new) | depends on timing | Its gateway must start and connect within the certificate's 25 s, like that of the test beside it. |
 | `NoWriteWaitsASecondForCollection` (new) | depends on the seed | It requires the known stall for every seed of its suite, so a run with other seeds fails if one has none. Give it a fixed seed. |
+
+Afterwards, the two tests that could fail by chance on real processes were changed to wait for their conditions. Restoring the check of an ambiguous time to `NoTimeFallsBetweenTheRestoreEntries` failed: a lead of 1 s is within the clock error, and is not refused. The other remarks are open.

@@ -333,9 +333,10 @@ Task<Status> FoldPipeline::try_fold(FoldScope scope) {
 // While a node is down, a lost object is only unavailable. But so is any object in a short outage,
 // through which the disk's writes should continue.
 Status FoldPipeline::check_read_result(OwnedDisk& disk, const Status& status) const {
+  const MonotonicTime now = stream_.context.runtime.get_monotonic_time();
   const bool is_persistent =
       !disk.fold_failure.error.ok() ||
-      (!last_error_.ok() && last_fold_time_ - first_failure_time_ >= persistent_failure_duration);
+      (!last_error_.ok() && now - first_failure_time_ >= persistent_failure_duration);
   const bool is_missing =
       absl::IsNotFound(status) || (absl::IsUnavailable(status) && is_persistent);
   return is_missing ? record_fold_failure(disk, status) : status;

@@ -105,13 +105,15 @@ bool AdmissionController::exceeds_thread_headroom(uint64_t payload_size) const {
 Task<> AdmissionController::reserve_headroom(const OwnedDisk& disk, uint64_t payload_size) {
   // One full or draining node among the first samples gives an estimate near zero. A write is
   // refused only once a whole set of samples has confirmed the estimate.
-  const MonotonicTime refusal_time = context_.get_deadline(10s);
+  constexpr Duration sampling_duration = 10s;
+  MonotonicTime refusal_time = context_.get_deadline(sampling_duration);
   while (!disk.is_closed() && !writer_.is_fenced() && exceeds_thread_headroom(payload_size)) {
-    if (!has_space_for(Operation::write, ByteRange::from_length(0, payload_size))) {
+    if (context_.store.awaits_nodes_with_space()) {
+      refusal_time = context_.get_deadline(sampling_duration);
+    } else if (!has_space_for(Operation::write, ByteRange::from_length(0, payload_size))) {
       if (context_.store.is_full() || context_.runtime.get_monotonic_time() >= refusal_time)
         co_return;
-    } else if (!context_.store.awaits_nodes_with_space() &&
-               context_.thread_assignment.try_reserve_headroom(
+    } else if (context_.thread_assignment.try_reserve_headroom(
                    payload_size, context_.store.estimate_headroom_per_node() / 2)) {
       reserved_headroom_bytes_ += payload_size;
       co_return;

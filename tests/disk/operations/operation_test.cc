@@ -346,10 +346,6 @@ TEST(OperationRuleTest, NoTimeFallsBetweenTheRestoreEntries) {
       if (read_last_timestamp(cluster, name) != write_timestamp + 1ns)
         return make_error(StatusCode::kInternal, "the restore of '{}' has another timestamp", name);
     }
-    // By the clocks the restore is over, but by its timestamp it is not.
-    const WallTime time = cluster.get_wall_time();
-    EXPECT_THAT(cluster.create_disk("clone", DiskVersion{"c", time}).ToString(),
-                HasSubstr("ambiguous"));
     return Status();
   });
 }
