@@ -51,6 +51,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [During an upgrade, the health was `ok` after a real loss](bugs/health-ok-after-loss-during-upgrade.md) | 2027-01-10 | open |
 | [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
@@ -68,7 +69,6 @@ Generated by `scripts/index-journal`.
 | [One full node blocked all narrowing](bugs/full-member-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A cluster stayed full after a lost node had returned](bugs/full-nodes-keep-surplus-copies.md) | 2027-01-09 | fixed |
 | [A full node that returned kept an obsolete fragment for another cycle](bugs/full-owner-keeps-obsolete-stripe.md) | 2027-01-09 | fixed |
-| [During an upgrade, the health was `ok` after a real loss](bugs/health-ok-after-loss-during-upgrade.md) | 2027-01-10 | fixed |
 | [The health was `ok` although the loss of a node would have stopped all writes](bugs/health-ok-beside-full-nodes.md) | 2027-01-10 | fixed |
 | [The health was `ok` while moving stripes depended on one failure domain](bugs/health-ok-during-fragment-handoff.md) | 2027-01-09 | fixed |
 | [The health was `ok` although stripes or objects were short](bugs/health-ok-with-short-stripes.md) | 2027-01-09 | fixed |

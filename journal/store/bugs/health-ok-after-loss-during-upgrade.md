@@ -1,6 +1,6 @@
 # During an upgrade, the health was `ok` after a real loss
 
-Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
+Date: 2027-01-10. Commit: c9a4ca6. Status: open.
 
 **Found** by reading, and shown by a model testing recovery: with one node on de1f7e8, three stores were emptied, and the health was `ok`.
 
@@ -11,3 +11,5 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 **Tests.** `OnlyLossesThatAreNoPrecautionAreSuspectedAsReal`, `SuspectedLossDegradesTheHealthDuringAnUpgrade`.
 
 **Cost.** One field of `InventoryRecord`. After a real loss, the operator has to continue the upgrade at the health `degraded`, since only its end starts the check.
+
+**Still open.** The finder's script passed once with this fix, but showed the bug again on d6f7602: ten statuses were `ok`, without any wait reason, while an export failed. The cause is not established. Check first which release answered the status, and whether the loss reached a report at all. No test shows it yet.
