@@ -27,6 +27,7 @@ Generated by `scripts/index-journal`.
 | [The first runs of the read scenarios](measurements/read-scenarios.md) | 2027-01-10 | recorded |
 | [The remaining CPU cost of a write, and the gateway's huge pages](measurements/remaining-cpu-cost.md) | 2027-01-08 | recorded |
 | [The repaired benchmark, and the cost of cluster version 3](measurements/repaired-benchmark.md) | 2027-01-10 | recorded |
+| [The sustained rate on 13 machines](measurements/sustained-rate-on-13-machines.md) | 2027-01-10 | recorded |
 | [Ten retentions on real machines](measurements/ten-retentions-on-real-machines.md) | 2027-01-10 | recorded |
 | [Where the time goes on 64 nodes](measurements/where-the-time-goes.md) | 2027-01-10 | recorded |
 | [The baseline](measurements/baseline.md) | 2027-01-08 | superseded |
