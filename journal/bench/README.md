@@ -24,6 +24,7 @@ Generated by `scripts/index-journal`.
 | [Packets and takeovers at 249 machines](measurements/fleet-packets.md) | 2027-01-09 | recorded |
 | [249 machines again, with ticks, peer health and stripes](measurements/fleet-with-stripes.md) | 2027-01-09 | recorded |
 | [2,000 gateways and 100,000 disks on one machine](measurements/many-gateways.md) | 2027-01-10 | recorded |
+| [Where the CPU time of `mixed` goes](measurements/profile-of-mixed.md) | 2027-01-10 | recorded |
 | [The first runs of the read scenarios](measurements/read-scenarios.md) | 2027-01-10 | recorded |
 | [The remaining CPU cost of a write, and the gateway's huge pages](measurements/remaining-cpu-cost.md) | 2027-01-08 | recorded |
 | [The repaired benchmark, and the cost of cluster version 3](measurements/repaired-benchmark.md) | 2027-01-10 | recorded |
