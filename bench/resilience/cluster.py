@@ -79,6 +79,10 @@ class Cluster:
 
     def read_counter(self, series: str, status: Any = None) -> list[float]:
         """Returns the value of one Prometheus series on each node that is up."""
+        return [metrics.get(series, 0) for metrics in self.read_metrics(status)]
+
+    def read_metrics(self, status: Any = None) -> list[dict[str, float]]:
+        """Returns all Prometheus series of each node that is up."""
         values = []
         context = None
         if directory := self.credentials_directory:
@@ -92,7 +96,8 @@ class Cluster:
             url = f"{scheme}://{host}:{int(port) + METRICS_PORT_OFFSET}/metrics"
             with urllib.request.urlopen(url, timeout=10, context=context) as response:
                 samples = [line.rpartition(" ") for line in response.read().decode().splitlines()]
-            values.append(sum(float(value) for name, _, value in samples if name == series))
+            values.append({name: float(value) for name, _, value in samples
+                           if name and not name.startswith("#")})
         return values
 
     def run_bench_at(self, start_time: float, *arguments: object) -> Any:

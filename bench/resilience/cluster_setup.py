@@ -3,8 +3,8 @@
 import argparse
 import sys
 import tempfile
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager
 from pathlib import Path
 
 from resilience.cluster import DEFAULT_BINARY, Cluster, run_gateway
@@ -46,9 +46,12 @@ def print_stall_events(cluster: Cluster) -> None:
 
 
 @contextmanager
-def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
-                   binary: Path | None = None) -> Iterator[Cluster]:
-    """Leaving the context ends the processes and deletes the data."""
+def create_cluster(
+        arguments: argparse.Namespace, *up_arguments: object, binary: Path | None = None,
+        prepare_cluster: Callable[[Cluster], AbstractContextManager[None]] | None = None,
+) -> Iterator[Cluster]:
+    """Leaving the context ends the processes and deletes the data. The context of prepare_cluster
+    encloses the lifetime of the processes."""
     arguments.directory.mkdir(parents=True, exist_ok=True)
     if arguments.erasure_coding is not None:
         up_arguments += ("--erasure-coding" if arguments.erasure_coding else "--no-erasure-coding",)
@@ -58,6 +61,8 @@ def create_cluster(arguments: argparse.Namespace, *up_arguments: object,
         cluster_type = SecuredCluster if arguments.tls else Cluster
         cluster = cluster_type(binary or arguments.binary, Path(directory),
                                ["--base-port", arguments.base_port, *up_arguments])
+        if prepare_cluster:
+            stack.enter_context(prepare_cluster(cluster))
         stack.callback(print_stall_events, cluster)
         stack.callback(cluster.stop_members)
         cluster.start_members()
