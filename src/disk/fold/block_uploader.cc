@@ -73,10 +73,13 @@ Task<> BlockUploader::upload_slice(Slice slice) {
   if (!blocks.empty()) {
     Runtime& runtime = Runtime::get_current();
     const MonotonicTime start_time = runtime.get_monotonic_time();
+    const size_t initial_block_count = in_flight_block_count_ += hashes.size();
     status_.Update(co_await store_.put(std::move(blocks), store::ObjectClass::block,
                                        writer_.get_gc_epoch(), options_.get_priority()));
-    window_.record_put(hashes.size(), store_.get_node_count(),
-                       runtime.get_monotonic_time() - start_time);
+    window_.record_put(
+        {initial_block_count, in_flight_block_count_, runtime.get_monotonic_time() - start_time},
+        store_.get_node_count());
+    in_flight_block_count_ -= hashes.size();
   }
   if (status_.ok()) writer_.add_stored_objects(hashes);
   if (status_.ok()) options_.report_progress(destinations.size() * block_size);

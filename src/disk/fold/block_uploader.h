@@ -65,6 +65,7 @@ class BlockUploader {
   Options options_;
   Slice slice_;
   uint32_t disk_count_ = 0;
+  size_t in_flight_block_count_ = 0;
   Status status_;
   Condition slice_finished_;
   TaskGroup uploads_;

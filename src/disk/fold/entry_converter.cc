@@ -93,8 +93,9 @@ Task<Result<std::vector<Buffer>>> EntryConverter::load_blocks(store::ObjectStore
 
 // Of the writes that cover a block, only the last before each patch is loaded, so the memory is
 // proportional to the number of patches.
-Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
+std::vector<Hash> EntryConverter::list_patched_replayed_blocks() const {
   std::vector<Hash> hashes;
+  if (partial_blocks_.empty()) return hashes;
   absl::flat_hash_map<uint64_t, Hash> unpatched_versions;
   for (const Change& change : changes_) {
     if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) continue;
@@ -114,6 +115,11 @@ Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
       }
     }
   }
+  return hashes;
+}
+
+Task<Status> EntryConverter::load_replayed_blocks(store::ObjectStore& store) {
+  const std::vector<Hash> hashes = list_patched_replayed_blocks();
   if (hashes.empty()) co_return Status();
   VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> blocks, co_await load_blocks(store, hashes));
   for (size_t index = 0; index < hashes.size(); ++index) {

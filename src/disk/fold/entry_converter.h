@@ -28,6 +28,8 @@ class EntryConverter {
   // A block version that keeps bytes of a lost block then gets lost_block_hash, instead of failing
   // convert_changes with kNotFound.
   void accept_lost_blocks() { accepts_lost_blocks_ = true; }
+  // True if convert_changes reads a block of a write that is replayed by reference.
+  bool patches_replayed_block() const { return !list_patched_replayed_blocks().empty(); }
   // The versions that have got lost_block_hash.
   size_t get_lost_block_count() const { return lost_block_count_; }
   // block_map is the state before the first change.
@@ -56,6 +58,7 @@ class EntryConverter {
   // Loads the version of block if it is to be patched, and with it those that are patched next.
   Task<Status> load_versions(store::ObjectStore& store, const history::BlockMap& block_map,
                              uint64_t block);
+  std::vector<Hash> list_patched_replayed_blocks() const;
   Task<Status> load_replayed_blocks(store::ObjectStore& store);
   // Like ObjectStore::get_many, with an empty buffer for each block whose loss is accepted.
   Task<Result<std::vector<Buffer>>> load_blocks(store::ObjectStore& store,

@@ -20,7 +20,7 @@ namespace varve::disk {
 
 namespace {
 // Disks whose store reads overlap within one fold.
-constexpr size_t max_concurrent_disk_count = 32;
+constexpr size_t max_concurrent_disk_count = 128;
 constexpr Duration retry_delay = 200ms;
 constexpr Duration target_fold_duration = 2s;
 constexpr Duration persistent_failure_duration = 5s;
@@ -366,11 +366,11 @@ void FoldPipeline::select_threshold(uint64_t folded_bytes) {
                                                                  (max_bytes - min_bytes + 1);
 }
 
-// Beside quiet disks, a fold that lags keeps to its share of the devices, and admission slows the
-// disks that cause the lag.
+// Beside quiet disks, a fold that lags keeps to its share of the devices until writes wait for it.
 Priority FoldPipeline::get_priority() const {
   const bool is_awaited =
       has_client_request_ || stream_.writer->is_fold_high_priority() ||
+      stream_.admission.has_paced_writes() ||
       (stream_.admission.is_lagging() && !stream_.admission.has_guaranteed_traffic());
   return is_awaited ? Priority::client : Priority::fold;
 }
@@ -393,7 +393,6 @@ BlockUploader::Options FoldPipeline::get_uploader_options() {
 Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                                          BatchNumber last_batch) {
   const BlockUploader::Options options = get_uploader_options();
-  // This comes first, because a partial write reads the former version of its block by hash.
   StripeFold stripes(stream_);
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(folds.size(), max_concurrent_disk_count, [&](size_t index) {
@@ -406,17 +405,25 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
         read_error.Update(
             check_read_result(*std::ranges::find(folds, disk_id, get_disk_id)->disk, status));
       }};
-  const Result<size_t> lost_block_count =
-      co_await stripes.publish_blocks(publication.get_writer().get_gc_epoch(), stripe_options);
-  VARVE_CO_RETURN_IF_ERROR(read_error);
-  VARVE_CO_RETURN_IF_ERROR(lost_block_count);
+  const StripePublication stripe_publication;
+  const auto publish_stripes = [&]() -> Task<> {
+    stripe_publication.set_value(
+        co_await stripes.publish_blocks(publication.get_writer(), stripe_options));
+  };
+  TaskGroup tasks;
+  tasks.spawn(publish_stripes());
 
   BlockUploader uploader(stream_.context.store, publication.get_writer(), upload_window_, options);
-  VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
+  Status upload_status = co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
-        return convert_entries(folds[index], publication.get_writer(), uploader);
-      }));
-  VARVE_CO_RETURN_IF_ERROR(co_await uploader.finish());
+        return convert_entries(folds[index], publication.get_writer(), uploader,
+                               stripe_publication);
+      });
+  if (upload_status.ok()) upload_status = co_await uploader.finish();
+  const Result<size_t> lost_block_count = co_await stripe_publication.wait_for_value();
+  VARVE_CO_RETURN_IF_ERROR(read_error);
+  VARVE_CO_RETURN_IF_ERROR(lost_block_count);
+  VARVE_CO_RETURN_IF_ERROR(upload_status);
 
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(
       folds.size(), max_concurrent_disk_count, [&](size_t index) -> Task<Status> {
@@ -437,7 +444,8 @@ Task<Status> FoldPipeline::publish_disks(std::vector<DiskFold>& folds, HeadPubli
 }
 
 Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& writer,
-                                           BlockUploader& uploader) {
+                                           BlockUploader& uploader,
+                                           const StripePublication& stripe_publication) {
   OwnedDisk& disk = *fold.disk;
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
@@ -445,6 +453,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   for (const auto& [id, detached_writer] : disk.attachments.get_detachments())
     record_detachment(fold.attachments, id, detached_writer.last_request_number);
   std::vector<Hash> unmarked_hashes;
+  bool has_striped_entries = false;
   for (auto sequence = get_next(disk.unfolded.get_folded_sequence());
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const UnfoldedEntry& unfolded = disk.unfolded.get_entry(sequence);
@@ -461,8 +470,11 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       const std::span<const Hash> hashes = get_reference_hashes(unfolded);
       entry.block_hashes.assign(hashes.begin(), hashes.end());
       entry.compressed_percent = get_reference_header(payload).compressed_percent;
-      writer.add_stored_objects(hashes);
-      if (!header.has_locators) append_unconfirmed_hashes(unfolded, writer, unmarked_hashes);
+      has_striped_entries |= header.has_locators;
+      if (!header.has_locators) {
+        writer.add_stored_objects(hashes);
+        append_unconfirmed_hashes(unfolded, writer, unmarked_hashes);
+      }
     }
     fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload,
                               known_hashes);
@@ -475,6 +487,9 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
     VARVE_CO_RETURN_IF_ERROR(check_read_result(disk, lost_block_count.status()));
     fold.lost_block_count = *lost_block_count;
   }
+  // A partial write reads the former version of its block by hash.
+  if (has_striped_entries && fold.converter.patches_replayed_block())
+    VARVE_CO_RETURN_IF_ERROR(co_await stripe_publication.wait_for_value());
   // A sealed disk takes no more writes, and its loss is accepted, so it awaits no lost block.
   if (disk.record.value.is_sealed()) fold.converter.accept_lost_blocks();
   const Status status = co_await fold.converter.convert_changes(

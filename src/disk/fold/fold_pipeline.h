@@ -35,6 +35,8 @@ class FoldPipeline {
   // Each scope is tried if the store has no space for the previous one. The last two use the expiry
   // reserve.
   enum class FoldScope : uint8_t { everything, entries_and_expiry, expiry };
+  // The result of StripeFold::publish_blocks, which runs beside the upload of the other blocks.
+  using StripePublication = Future<Result<size_t>>;
   struct DiskFold {
     OwnedDisk* disk = nullptr;
     SequenceNumber last_sequence{};
@@ -54,8 +56,8 @@ class FoldPipeline {
   // Repeats, with half the cut, a fold whose objects a collection cycle has swept.
   Task<Status> fold_between_cycles();
   Task<Status> try_fold(FoldScope scope);
-  Task<Status> convert_entries(DiskFold& fold, store::ObjectWriter& writer,
-                               BlockUploader& uploader);
+  Task<Status> convert_entries(DiskFold& fold, store::ObjectWriter& writer, BlockUploader& uploader,
+                               const StripePublication& stripe_publication);
   Task<Status> publish_disks(std::vector<DiskFold>& folds, HeadPublication& publication,
                              BatchNumber last_batch);
   // Returns status, the result of reading the objects that disk needs, or an error that names disk.

@@ -224,7 +224,8 @@ Task<Status> StripeFold::add_entries(OwnedDisk& disk, SequenceNumber last_sequen
   co_return Status();
 }
 
-Task<Result<size_t>> StripeFold::publish_blocks(GcEpoch gc_epoch, PublicationOptions options) {
+Task<Result<size_t>> StripeFold::publish_blocks(store::ObjectWriter& writer,
+                                                PublicationOptions options) {
   std::vector<UnfoldedEntry> entries;
   for (auto& [disk_id, disk_entries] : std::exchange(entries_, {}))
     std::ranges::move(disk_entries, std::back_inserter(entries));
@@ -237,8 +238,9 @@ Task<Result<size_t>> StripeFold::publish_blocks(GcEpoch gc_epoch, PublicationOpt
     if (stream_.private_stripe_ids.erase(id) > 0) stream_.folding_stripe_ids.insert(id);
   }
   VARVE_CO_ASSIGN_OR_RETURN(store::BlockPutter::Publication publication,
-                            co_await publish_entries(stream_.context.store, std::move(entries),
-                                                     gc_epoch, std::move(options)));
+                            co_await publish_entries(stream_.context.store, entries,
+                                                     writer.get_gc_epoch(), std::move(options)));
+  for (const UnfoldedEntry& entry : entries) writer.add_stored_objects(get_reference_hashes(entry));
   unused_ids_ = std::move(publication.unused_ids);
   co_return publication.lost_block_count;
 }

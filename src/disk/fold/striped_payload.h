@@ -43,8 +43,8 @@ class StripeFold {
 
   // Adds those of the disk's unfolded entries through last_sequence that have locators.
   Task<Status> add_entries(OwnedDisk& disk, SequenceNumber last_sequence);
-  // Returns the number of blocks that are lost.
-  Task<Result<size_t>> publish_blocks(GcEpoch gc_epoch, PublicationOptions options);
+  // Stores the blocks as by a put of writer. Returns the number of blocks that are lost.
+  Task<Result<size_t>> publish_blocks(store::ObjectWriter& writer, PublicationOptions options);
   // Call it only once the fold is committed, and its entries are dropped.
   void discard_unused_stripes();
 

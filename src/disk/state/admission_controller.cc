@@ -296,8 +296,12 @@ bool AdmissionController::has_backlog_capacity() const {
 }
 
 bool AdmissionController::is_congested() const {
-  return backlog_.get_in_flight_bytes() > context_.options.max_in_flight_bytes / 2 || is_pacing() ||
-         last_paced_time_ + 1s > context_.runtime.get_monotonic_time();
+  return backlog_.get_in_flight_bytes() > context_.options.max_in_flight_bytes / 2 ||
+         has_paced_writes();
+}
+
+bool AdmissionController::has_paced_writes() const {
+  return is_pacing() || last_paced_time_ + 1s > context_.runtime.get_monotonic_time();
 }
 
 }  // namespace varve::disk

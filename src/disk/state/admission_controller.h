@@ -52,6 +52,8 @@ class AdmissionController {
   // One fold takes at most about this much, so that memory is freed at short intervals.
   uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
   bool is_congested() const;
+  // True if writes have had to wait for the fold in the past second.
+  bool has_paced_writes() const;
   // How long writes have waited in admit_write without one of them being admitted.
   Duration get_stall_duration() const {
     return waiting_count_ == 0 ? Duration::zero()
