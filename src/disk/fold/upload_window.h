@@ -37,10 +37,10 @@ class UploadWindow {
         base_delay + delay_per_node * node_count + delay_per_block * queued_count;
     const double factor = target_delay / (put.duration + 1.0us);
     // Later puts may have slowed this one, but it has not shown that they are fast.
-    block_count_ =
-        factor < 1 ? std::min(block_count_, static_cast<size_t>(factor * queued_count))
-                   : std::max(block_count_, static_cast<size_t>(std::min(factor, max_growth) *
-                                                                put.initial_block_count));
+    block_count_ = factor < 1
+                       ? std::min(block_count_, static_cast<size_t>(factor * queued_count))
+                       : std::max(block_count_, static_cast<size_t>(std::min(factor, max_growth) *
+                                                                    put.initial_block_count));
     block_count_ = std::clamp(
         block_count_, min_block_count,
         std::max(max_block_count, max_slice_count * compute_max_pipelined_block_count(node_count)));
