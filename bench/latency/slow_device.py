@@ -88,6 +88,7 @@ def mount_slow_device(mount_point: Path, size_bytes: int, flush_seconds: float) 
         stack.callback(server.kill)
         run_command("mount", "-t", "ext4", "-o", "loop,noinit_itable,discard", fuse_path,
                     mount_point)
-        stack.callback(run_command, "umount", mount_point)
+        # The io_uring of a killed process keeps its files open for a moment.
+        stack.callback(run_command, "umount", "--lazy", mount_point)
         (mount_point / "lost+found").rmdir()
         yield
