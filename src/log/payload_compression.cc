@@ -10,8 +10,9 @@ namespace {
 
 using EncodedSize = uint16_t;
 
-constexpr uint64_t max_compressed_length = 512 * kibibyte;
-static_assert(2 * max_compressed_length / compressed_size_unit <= UINT16_MAX + 1);
+constexpr uint64_t max_compressed_length = mebibyte;
+// A compressed payload is at least one unit shorter than its write.
+static_assert(max_compressed_length / compressed_size_unit - 1 <= UINT16_MAX);
 // Compression takes at most one part in this many of a thread's time, averaged over the window.
 constexpr int time_budget_divisor = 5;
 constexpr Duration time_budget_window = 5ms;

@@ -35,6 +35,16 @@ TEST_F(PayloadCompressionTest, EncodesEachBlockAsTheStoreDoes) {
             to_string_view(entry_.payload));
 }
 
+TEST_F(PayloadCompressionTest, RecordHasTheSizeOfTheLongestCompressedPayload) {
+  entry_ = create_test_entry(1, mebibyte);
+  const Buffer compressed = compress_entry();
+  ASSERT_GT(compressed.size(), mebibyte - block_size);
+  EXPECT_EQ(encode_entry(entry_.header, compressed, ChecksumKey{1}).get_payload_size(),
+            compressed.size());
+  EXPECT_TRUE(std::ranges::equal(decompress_payload(compressed, mebibyte / block_size).value(),
+                                 entry_.payload));
+}
+
 TEST_F(PayloadCompressionTest, ReadsAnyRange) {
   const size_t length = entry_.header.length;
   for (const Buffer& payload : {compress_entry(), entry_.payload}) {
@@ -67,7 +77,7 @@ TEST_F(PayloadCompressionTest, RejectsEveryTruncation) {
 TEST_F(PayloadCompressionTest, SkipsUnalignedIncompressibleAndOversizedPayloads) {
   entry_.header.offset += 512;
   EXPECT_TRUE(compress_entry().empty());
-  for (const uint64_t size : {uint64_t{0}, uint64_t{100}, block_size, mebibyte}) {
+  for (const uint64_t size : {uint64_t{0}, uint64_t{100}, block_size, mebibyte + block_size}) {
     entry_ = create_test_entry(1, size);
     EXPECT_TRUE(compress_entry().empty()) << "size=" << size;
   }

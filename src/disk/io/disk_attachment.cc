@@ -117,11 +117,18 @@ class DiskAttachment final : public ReadingAttachment {
         ((offset | length) % block_size != 0 &&
          !stream_.context.membership.has_version(meta::ClusterVersion::v3))) {
       streamed_bytes_ /= 2;
+      log_credit_bytes_ = std::min(log_credit_bytes_ + options.min_stored_write_size,
+                                   2 * options.max_disk_in_flight_bytes);
       return false;
     }
     streamed_bytes_ = std::min(streamed_bytes_ + length, 4 * options.min_streamed_bytes);
-    // In the log, so large a write would delay every other disk of the stream.
-    const bool is_oversized = length >= options.max_disk_in_flight_bytes;
+    // In the log, so large a write delays every other disk of the stream. That is acceptable only
+    // for a rare one among small writes (journal/log/decisions/rare-large-writes.md).
+    bool is_oversized = length >= options.max_disk_in_flight_bytes;
+    if (is_oversized && length <= log_credit_bytes_) {
+      log_credit_bytes_ -= length;
+      is_oversized = false;
+    }
     if (has_payload_stripes(get_store()) && !stream_.admission.has_space_for_stripes(length))
       return false;
     return (is_oversized || streamed_bytes_ >= options.min_streamed_bytes) && stream_.gc_epoch &&
@@ -398,6 +405,7 @@ class DiskAttachment final : public ReadingAttachment {
   WriteClassifier classifier_;
   log::WriteClass last_write_class_ = log::WriteClass::synchronous;
   uint64_t streamed_bytes_ = 0;
+  uint64_t log_credit_bytes_ = 0;  // Small writes earn it, and oversized ones spend it.
   bool has_detached_ = false;
   bool has_floor_ = false;          // The client has sent a floor, and the last one was applied.
   SequenceNumber last_sequence_{};  // Of this connection's last entry.

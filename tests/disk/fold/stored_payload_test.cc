@@ -110,6 +110,22 @@ TEST(StoredPayloadTest, OversizedWriteBypassesTheLogEvenOnARateLimitedDisk) {
   EXPECT_TRUE(attachment.should_store_payload(0, mebibyte));
 }
 
+TEST(StoredPayloadTest, OnlyARareOversizedWriteAmongSmallOnesTakesTheLog) {
+  StoredPayloadScenario cluster;
+  exports::Attachment& attachment = cluster.client.get_attachment();
+  // The number of small writes, the length of the next write, and whether it bypasses the log.
+  const std::tuple<int, uint32_t, bool> steps[] = {
+      {3, mebibyte, true},  {1, mebibyte, false}, {1, mebibyte, true}, {1000, 3 * mebibyte, true},
+      {0, mebibyte, false}, {0, mebibyte, false}, {0, mebibyte, true}};
+  for (size_t step_index = 0; step_index < std::size(steps); ++step_index) {
+    const auto& [small_count, length, expected_is_stored] = steps[step_index];
+    for (int index = 0; index < small_count; ++index)
+      ASSERT_FALSE(attachment.should_store_payload(0, block_size));
+    EXPECT_EQ(attachment.should_store_payload(0, length), expected_is_stored)
+        << "step_index=" << step_index;
+  }
+}
+
 TEST(StoredPayloadTest, CycleHasLiveStreamsMarkTheirReferences) {
   expect_rule_is_necessary("disk.mark_references_of_live_streams", "store node has hash",
                            []() -> Status {
