@@ -182,10 +182,12 @@ Task<Result<GcSweepResponse>> GcService::poll_sweep(GcJobRequest request) {
 }
 
 Task<Result<GcStripeResponse>> GcService::poll_stripe_collection(GcJobRequest request) {
-  GcWorker::StripeJob job{.request = request,
-                          .max_garbage_ratio = store::select_max_garbage_ratio(
-                              local_store_.get_usage(), request.is_thorough()),
-                          .erasure = erasure_.get_stripe_erasure(GcEpoch{request.epoch()})};
+  const store::StoreUsage usage = local_store_.get_usage();
+  GcWorker::StripeJob job{
+      .request = request,
+      .max_garbage_ratio = store::select_max_garbage_ratio(usage, request.is_thorough()),
+      .free_ratio = store::compute_free_ratio(usage),
+      .erasure = erasure_.get_stripe_erasure(GcEpoch{request.epoch()})};
   VARVE_CO_ASSIGN_OR_RETURN(GcWorker::StripeProgress progress,
                             co_await worker_.poll_stripe_collection(std::move(job)));
   if (auto& result = progress.erasure_result)

@@ -10,9 +10,15 @@
 
 namespace varve::gc {
 
+namespace {
+// About 1% of a core.
+constexpr double negligible_copy_bytes_per_second = mebibyte;
+}  // namespace
+
 GcWorker::GcWorker(Services services, const GcOptions& options)
     : services_(services),
       options_(options),
+      last_collection_time_(services.context.runtime.get_monotonic_time()),
       jobs_(new Jobs{.mark_task{options.poll_duration, options.abandon_timeout},
                      .stripe_collection{options.poll_duration, reclaim_abandon_timeout}}) {}
 
@@ -70,11 +76,16 @@ Task<Result<GcStripeResponse>> GcWorker::collect_stripes(StripeJob job) {
     if (replaced_ids.empty()) stripe_progress_ = {epoch, cursor};
   };
   const bool is_whole_share = replaced_ids.empty() && request.stripe_cursor() == 0;
+  const MonotonicTime start_time = services_.context.runtime.get_monotonic_time();
+  const Duration interval = start_time - std::exchange(last_collection_time_, start_time);
+  const store::GarbageBudget budget{
+      job.free_ratio, static_cast<uint64_t>(interval / 1.0s * negligible_copy_bytes_per_second)};
   store::StripeCollector collector(services_.context, services_.placement, services_.peers,
                                    services_.store,
                                    {.epoch = epoch,
                                     .find_live_blocks = find_live_blocks,
                                     .max_garbage_ratio = job.max_garbage_ratio,
+                                    .budget = budget,
                                     .erasure = is_whole_share ? job.erasure : std::nullopt,
                                     .replaced_ids = replaced_ids,
                                     .recompression_age = options_.recompression_age,
@@ -82,7 +93,6 @@ Task<Result<GcStripeResponse>> GcWorker::collect_stripes(StripeJob job) {
                                     .handle_cursor = handle_cursor,
                                     .handle_pass_end = [&] { sampled_epoch_ = epoch; },
                                     .has_all_live_blocks = has_all_live_blocks});
-  const MonotonicTime start_time = services_.context.runtime.get_monotonic_time();
   const Status status = co_await collector.collect_stripes();
   lookup_status.Update(status);
   if (!is_whole_share) lookup_status = absl::AbortedError("a collector has failed");
@@ -97,11 +107,12 @@ Task<Result<GcStripeResponse>> GcWorker::collect_stripes(StripeJob job) {
   }
   const store::StripeCompactionResult& result = collector.get_result();
   spdlog::info(
-      "gc stripe collection ended gc_epoch={} sampled_stripes={} dropped_stripes={} "
-      "used_stripes={} garbage_bytes={} copied_bytes={} duration_ms={} error={}",
-      epoch, collector.get_sampled_stripe_count(), result.dropped_stripe_count,
-      result.used_stripe_count, result.garbage_bytes, result.copied_bytes,
-      (services_.context.runtime.get_monotonic_time() - start_time) / 1ms, status);
+      "gc stripe collection ended gc_epoch={} max_garbage_ratio={:.2f} sampled_stripes={} "
+      "dropped_stripes={} used_stripes={} garbage_bytes={} copied_bytes={} duration_ms={} error={}",
+      epoch, collector.get_max_garbage_ratio(), collector.get_sampled_stripe_count(),
+      result.dropped_stripe_count, result.used_stripe_count, result.garbage_bytes,
+      result.copied_bytes, (services_.context.runtime.get_monotonic_time() - start_time) / 1ms,
+      status);
   GcStripeResponse response;
   response.set_deleted_bytes(result.garbage_bytes);
   response.set_error(std::string(status.message()));

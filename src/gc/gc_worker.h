@@ -23,6 +23,7 @@ class GcWorker {
   struct StripeJob {
     GcJobRequest request;
     double max_garbage_ratio = 0;
+    double free_ratio = 0;
     std::optional<store::StripeErasure> erasure;
   };
   struct ErasureResult {
@@ -57,7 +58,8 @@ class GcWorker {
     GcEpoch epoch{};
     uint64_t cursor = 0;
   } stripe_progress_;
-  GcEpoch sampled_epoch_{};  // The last in which the collector has tried all its groups.
+  GcEpoch sampled_epoch_{};             // The last in which the collector has tried all its groups.
+  MonotonicTime last_collection_time_;  // The start of the last collector, or of this worker.
   std::optional<ErasureResult> erasure_result_;
   std::unique_ptr<Jobs> jobs_;
 };

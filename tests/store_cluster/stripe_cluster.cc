@@ -136,6 +136,38 @@ Task<Status> StripeCluster::collect_stripes(GcEpoch epoch, std::vector<Hash> liv
   co_return status;
 }
 
+uint64_t StripeCluster::collect_scheduled(GcEpoch epoch, const Objects& live_blocks,
+                                          std::optional<GarbageBudget> budget,
+                                          Duration recompression_age) {
+  std::vector<Hash> live_hashes = collect_hashes(live_blocks);
+  std::ranges::sort(live_hashes);
+  const auto find_live_blocks = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
+    std::vector<bool> is_live(hashes.size());
+    for (size_t index = 0; index < hashes.size(); ++index)
+      is_live[index] = std::ranges::binary_search(live_hashes, hashes[index]);
+    co_return is_live;
+  };
+  const auto collect_on_nodes = [&]() -> Task<uint64_t> {
+    uint64_t copied_bytes = 0;
+    meta::NodeContext context = get_client_node().get_context();
+    for (const NodeId id : get_store_ids()) {
+      context.node_id = id;
+      const double ratio = select_max_garbage_ratio(find_store(id)->get_usage(), false);
+      StripeCollector collector(context, *placement_, *peers_, get_client(),
+                                {.epoch = epoch,
+                                 .find_live_blocks = find_live_blocks,
+                                 .max_garbage_ratio = ratio,
+                                 .budget = budget,
+                                 .recompression_age = recompression_age});
+      const Status status = co_await collector.collect_stripes();
+      EXPECT_EQ(status, Status());
+      copied_bytes += collector.get_result().copied_bytes;
+    }
+    co_return copied_bytes;
+  };
+  return call(collect_on_nodes());
+}
+
 Future<Status> StripeCluster::start_collection(GcEpoch epoch, const Objects& live_blocks,
                                                std::optional<Breakpoint> breakpoint,
                                                ObjectStore* destination) {

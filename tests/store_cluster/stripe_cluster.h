@@ -37,6 +37,11 @@ class StripeCluster : public StoreCluster {
   Future<Status> start_collection(GcEpoch epoch, const Objects& live_blocks,
                                   std::optional<Breakpoint> breakpoint = {},
                                   ObjectStore* destination = nullptr);
+  // Collects as a scheduled cycle does, with the garbage ratio that the free space allows. Returns
+  // the copied bytes.
+  uint64_t collect_scheduled(GcEpoch epoch, const Objects& live_blocks,
+                             std::optional<GarbageBudget> budget = {},
+                             Duration recompression_age = {});
   // Runs a whole cycle under a new epoch.
   Status run_cycle(const Objects& live_blocks);
   // Makes every running node observe a new epoch.

@@ -4,31 +4,6 @@
 namespace varve::store {
 namespace {
 
-// Collects as a scheduled cycle does, with the garbage ratio that the free space allows.
-Task<Status> collect_scheduled(StripeCluster& cluster, GcEpoch epoch, std::vector<Hash> live_hashes,
-                               Duration recompression_age = {}) {
-  std::ranges::sort(live_hashes);
-  const auto find_live_blocks = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
-    std::vector<bool> is_live(hashes.size());
-    for (size_t index = 0; index < hashes.size(); ++index)
-      is_live[index] = std::ranges::binary_search(live_hashes, hashes[index]);
-    co_return is_live;
-  };
-  meta::NodeContext context = cluster.get_client_node().get_context();
-  for (const NodeId id : cluster.get_store_ids()) {
-    context.node_id = id;
-    const double ratio = select_max_garbage_ratio(cluster.find_store(id)->get_usage(), false);
-    StripeCollector collector(context, cluster.get_placement(), cluster.get_peers(),
-                              cluster.get_client(),
-                              {.epoch = epoch,
-                               .find_live_blocks = find_live_blocks,
-                               .max_garbage_ratio = ratio,
-                               .recompression_age = recompression_age});
-    VARVE_CO_RETURN_IF_ERROR(co_await collector.collect_stripes());
-  }
-  co_return Status();
-}
-
 // Each byte is one of 16 letters, which only an entropy coder can exploit. LZ4 halves some blocks.
 StoreCluster::Objects create_letter_blocks(StripeCluster& cluster, size_t count) {
   std::vector<Buffer> blocks(count);
@@ -51,9 +26,7 @@ double measure_survivor_size_ratio(Duration stripe_age, Duration recompression_a
   cluster.run_for(stripe_age);
   const GcEpoch epoch = cluster.begin_epoch();
   cluster.collect_garbage(epoch, blocks);
-  EXPECT_EQ(
-      cluster.call(collect_scheduled(cluster, epoch, collect_hashes(blocks), recompression_age)),
-      Status());
+  cluster.collect_scheduled(epoch, blocks, /*budget=*/{}, recompression_age);
   EXPECT_EQ(cluster.wait_and_check_redundancy(blocks), Status());
   double former_size = 0, size = 0;
   for (const EncodedObject& block : blocks) {
@@ -94,7 +67,7 @@ TEST(StripeGarbageTest, OverwritesLeaveAtMost130PercentOfTheInitialBytes) {
   cluster.run_for(2min);
   const GcEpoch epoch = cluster.begin_epoch();
   cluster.collect_garbage(epoch, live_blocks);
-  ASSERT_OK(cluster.call(collect_scheduled(cluster, epoch, collect_hashes(live_blocks))));
+  cluster.collect_scheduled(epoch, live_blocks, GarbageBudget{.free_ratio = 10});
   EXPECT_LE(cluster.read_status().live_bytes, initial_bytes * 13 / 10);
 }
 
@@ -103,10 +76,54 @@ TEST(StripeGarbageTest, SpaceOfDroppedStripesIsFreedBeforeTheCleanupDelay) {
   ASSERT_OK(cluster.put(cluster.create_objects(4000)));
   cluster.run_for(2min);
   const uint64_t initial_bytes = cluster.read_status().stored_bytes;
-  ASSERT_OK(cluster.call(collect_scheduled(cluster, cluster.begin_epoch(), {})));
+  cluster.collect_scheduled(cluster.begin_epoch(), {});
   cluster.run_for(2s);
   EXPECT_LT(cluster.read_status().stored_bytes, initial_bytes / 2);
 }
+
+// Returns the simulated time of a read of every period-th block of a large fragment.
+Duration measure_survivor_read(size_t period, bool is_holder_empty) {
+  StripeCluster cluster;
+  const StoreCluster::Objects blocks = cluster.create_objects(900);
+  EXPECT_OK(cluster.put(blocks));
+  const FragmentId id = cluster.get_locator(blocks.front()).fragment_id;
+  StripeManifest entries;
+  StoreCluster::Objects survivors;
+  for (size_t index = 0; index < blocks.size(); index += period) {
+    const FragmentRange locator = cluster.get_locator(blocks[index]);
+    if (locator.fragment_id != id) continue;
+    entries.push_back({blocks[index].hash, locator});
+    survivors.push_back(blocks[index]);
+  }
+  const StripeGroup group = cluster.read_table().groups[id.stripe_id.group_index];
+  StripeInventory inventory;
+  for (FragmentIndex index = 0; index < group.members.size(); ++index)
+    inventory.copies.insert({index, group.members[index]});
+  if (is_holder_empty) cluster.drop_fragment(id);
+  cluster.run_for(1min);
+  cluster.get_store_host(group.members[id.index]).get_disk().get_options().bandwidth =
+      std::make_shared<simulator::SimulatedBandwidth>(simulator::SimulatedBandwidth{4 * mebibyte});
+  const auto read_survivors = [&]() -> Task<Duration> {
+    const meta::NodeContext context = cluster.get_client_node().get_context();
+    SurvivorReader reader(context, cluster.get_placement(), cluster.get_peers(),
+                          {.priority = Priority::compaction});
+    const MonotonicTime start_time = context.runtime.get_monotonic_time();
+    const auto result = co_await reader.read_blocks(entries, group.code, inventory);
+    EXPECT_OK(result.status());
+    const auto get_bytes = [](const EncodedObject& block) { return to_string_view(block.bytes); };
+    EXPECT_TRUE(result.ok() && std::ranges::equal(*result, survivors, {}, get_bytes, get_bytes));
+    co_return context.runtime.get_monotonic_time() - start_time;
+  };
+  return cluster.call(read_survivors());
+}
+
+TEST(SurvivorReaderTest, SkipsTheGarbageBetweenFewSurvivors) {
+  EXPECT_LT(4 * measure_survivor_read(/*period=*/50, false), measure_survivor_read(1, false));
+}
+
+TEST(SurvivorReaderTest, MergesRangesThatExceedOneRequest) { measure_survivor_read(7, false); }
+
+TEST(SurvivorReaderTest, DecodesAFragmentThatItsHolderLacks) { measure_survivor_read(50, true); }
 
 }  // namespace
 }  // namespace varve::store

@@ -139,18 +139,23 @@ Result<std::vector<ManifestEntry>> parse_manifest(const FragmentId& id, ByteSpan
   return entries;
 }
 
+EncodedObject slice_block(const Hash& hash, const Buffer& bytes, uint32_t offset, uint32_t size) {
+  return {hash, offset + size <= bytes.size() ? bytes.slice(offset, size) : Buffer(), block_size};
+}
+
+Result<std::vector<EncodedObject>> verify_blocks(std::vector<EncodedObject> blocks) {
+  for (EncodedObject& block : blocks) block.checksum = compute_object_checksum(block);
+  for (const Result<Buffer>& contents : decode_objects(blocks)) VARVE_RETURN_IF_ERROR(contents);
+  return blocks;
+}
+
 Result<std::vector<EncodedObject>> extract_blocks(const Buffer& fragment,
                                                   std::span<const ManifestEntry> entries) {
   std::vector<EncodedObject> blocks;
-  for (const auto& [hash, locator] : entries) {
-    EncodedObject& block = blocks.emplace_back(EncodedObject{hash, {}, block_size});
-    if (locator.offset + locator.size <= fragment.size()) {
-      block.bytes = fragment.slice(locator.offset, locator.size);
-    }
-    block.checksum = compute_object_checksum(block);
-  }
-  for (const Result<Buffer>& contents : decode_objects(blocks)) VARVE_RETURN_IF_ERROR(contents);
-  return blocks;
+  blocks.reserve(entries.size());
+  for (const auto& [hash, locator] : entries)
+    blocks.push_back(slice_block(hash, fragment, locator.offset, locator.size));
+  return verify_blocks(std::move(blocks));
 }
 
 Status verify_data_fragment(const FragmentId& id, const Buffer& fragment) {

@@ -35,6 +35,10 @@ inline constexpr uint32_t typical_manifest_size = 20 * kibibyte;
 // Returns kDataLoss unless bytes begins with the intact manifest of id.
 Result<std::vector<ManifestEntry>> parse_manifest(const FragmentId& id, ByteSpan bytes);
 
+// Returns an unverified block without a checksum, which is empty if it exceeds bytes.
+EncodedObject slice_block(const Hash& hash, const Buffer& bytes, uint32_t offset, uint32_t size);
+// Returns blocks with their checksums, or kDataLoss if one does not have its hash.
+Result<std::vector<EncodedObject>> verify_blocks(std::vector<EncodedObject> blocks);
 // Returns the blocks of entries, which share fragment, or kDataLoss if one does not have its hash.
 Result<std::vector<EncodedObject>> extract_blocks(const Buffer& fragment,
                                                   std::span<const ManifestEntry> entries);

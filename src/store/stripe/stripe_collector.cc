@@ -1,5 +1,7 @@
 #include "store/stripe/stripe_collector.h"
 
+#include <ranges>
+
 #include "base/safety_rule.h"
 #include "base/slices.h"
 #include "runtime/combinators.h"
@@ -15,11 +17,14 @@ namespace {
 constexpr size_t stripes_per_estimate = 64;
 // An estimate takes six round trips in series.
 constexpr size_t max_concurrent_estimate_count = 4;
+// The sample of a budget. Its garbage is within about a tenth of that of all stripes.
+constexpr size_t max_budget_stripe_count = 1024;
+constexpr size_t max_concurrent_listing_count = 8;
 // The bounds of StripeCollection::max_garbage_ratio.
 constexpr double min_ratio = 0.1, max_ratio = 1.0 / 3;
 constexpr size_t sample_block_count = 128, screening_block_count = 32;
-// A stripe at max_garbage_ratio of a third passes this share of it in 19 of 20 screenings.
-constexpr double screening_threshold = 0.6;
+// A stripe with a third of garbage is screened at most this much lower in 19 of 20 cycles.
+constexpr double screening_margin = 0.4 * max_ratio;
 constexpr Duration retry_delay = 500ms;
 // A younger stripe may still be waiting for its locators, which makes it look like garbage.
 constexpr Duration min_age_of_used_stripe = 1min;
@@ -35,6 +40,12 @@ Task<bool> may_store_have_lost_objects(meta::NodeContext context) {
 // would take more space in their new layout.
 double compute_freed_ratio(double garbage_ratio, double expansion, double put_expansion) {
   return 1 - (1 - garbage_ratio) * put_expansion / expansion;
+}
+
+// The parity that a wider code would save counts as garbage.
+double compute_screened_ratio(GarbageEstimate garbage, StripeCode code, double put_expansion) {
+  const double ratio = garbage.dead_ratio + garbage.duplicate_ratio;
+  return std::max(ratio, compute_freed_ratio(ratio, get_expansion(code), put_expansion));
 }
 
 // True if enough members to decode a stripe have responded, and none has a fragment. A group that
@@ -75,15 +86,17 @@ std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId
   return indexes;
 }
 
+double compute_free_ratio(const StoreUsage& usage) {
+  const uint64_t free_bytes = subtract_saturating(usage.headroom_bytes, usage.fold_reserve_bytes);
+  return static_cast<double>(free_bytes) / static_cast<double>(usage.stored_bytes + 1);
+}
+
 // At max_ratio, uniformly random overwrites leave 0.22 bytes of garbage per live byte, and copy two
 // blocks per written one. journal/gc/decisions/garbage-or-copies.md has other ratios.
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough) {
   if (is_thorough || usage.is_full) return min_ratio;
   // The ratio reaches its minimum before clients run out of space.
-  const uint64_t free_bytes = subtract_saturating(usage.headroom_bytes, usage.fold_reserve_bytes);
-  const double free_ratio =
-      static_cast<double>(free_bytes) / static_cast<double>(usage.stored_bytes + 1);
-  return std::clamp(2 * free_ratio, min_ratio, max_ratio);
+  return std::clamp(2 * compute_free_ratio(usage), min_ratio, max_ratio);
 }
 
 StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& placement,
@@ -95,18 +108,22 @@ StripeCollector::StripeCollector(meta::NodeContext context, PlacementView& place
       request_{.priority = Priority::compaction, .gc_epoch = collection_.epoch},
       fragments_(context, placement, peers),
       manifests_(context, placement, peers, request_),
+      max_garbage_ratio_(collection_.max_garbage_ratio),
       compactor_(context, placement, peers, store, manifests_, collection_.epoch,
                  collection_.find_live_blocks,
                  std::bind_front(&StripeCollector::record_outcome, this)) {}
 
 Task<Status> StripeCollector::collect_stripes() {
   std::vector<Selection> selections;
-  for (const GroupIndex index :
-       list_assigned_groups(*placement_.get_table(), context_.node_id, collection_.replaced_ids)) {
+  const std::vector<GroupIndex> groups =
+      list_assigned_groups(*placement_.get_table(), context_.node_id, collection_.replaced_ids);
+  for (const GroupIndex index : groups) {
     InventoryRange range = get_group_range(index);
     range.first_key = std::max(range.first_key, collection_.cursor);
     if (range.first_key <= range.last_key) selections.push_back({range});
   }
+  if (collection_.budget && may_leave_garbage() && !selections.empty())
+    co_await apply_budget(groups);
   progress_time_ = context_.runtime.get_monotonic_time();
   while (true) {
     transient_error_ = {};
@@ -129,6 +146,55 @@ Task<Status> StripeCollector::collect_stripes() {
     co_await sleep_for(retry_delay);
   }
   co_return permanent_error_.ok() ? transient_error_ : permanent_error_;
+}
+
+bool StripeCollector::may_leave_garbage() const {
+  return collection_.max_garbage_ratio >= max_ratio && !collection_.erasure;
+}
+
+// A failed listing only shrinks the sample, since collect_selection repeats it.
+Task<> StripeCollector::apply_budget(std::span<const GroupIndex> groups) {
+  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  std::vector<std::pair<StripeId, StripeInventory>> reservoir;
+  uint64_t stripe_count = 0;
+  const auto sample_group = [&](size_t index) -> Task<Status> {
+    for (std::optional<InventoryRange> range = get_group_range(groups[index]); range;) {
+      InventoryPage page = co_await fragments_.list_stripes(request_, *table, *range);
+      if (page.gc_epoch > collection_.epoch || (!page.status.ok() && !page.has_mark_quorum)) break;
+      for (auto& [id, inventory] : page.stripes) {
+        if (!inventory.is_decodable(table->groups[id.group_index].code) ||
+            may_await_locators(id, inventory)) {
+          continue;
+        }
+        if (++stripe_count <= max_budget_stripe_count) {
+          reservoir.emplace_back(id, std::move(inventory));
+        } else if (const uint64_t slot = context_.runtime.get_random() % stripe_count;
+                   slot < reservoir.size()) {
+          reservoir[slot] = {id, std::move(inventory)};
+        }
+      }
+      range = page.remaining_range;
+    }
+    co_return Status();
+  };
+  (co_await for_each_concurrently(groups.size(), max_concurrent_listing_count, sample_group))
+      .IgnoreError();
+  InventoryPage sample;
+  sample.stripes.insert(reservoir.begin(), reservoir.end());
+  const auto keys = std::views::keys(sample.stripes);
+  const std::vector<StripeId> ids(keys.begin(), keys.end());
+  const std::vector<Estimate> estimates =
+      co_await estimate_stripes(*table, sample, ids, Precision::screening);
+  const double put_expansion = estimate_put_expansion(placement_, peers_);
+  std::vector<StripeGarbage> stripes;
+  for (const Estimate& estimate : estimates) {
+    screenings_.emplace(estimate.id, estimate);
+    const StripeCode code = table->groups[estimate.id.group_index].code;
+    stripes.push_back({static_cast<double>(estimate.byte_count * stripe_count / ids.size()),
+                       compute_screened_ratio(estimate.garbage, code, put_expansion)});
+  }
+  max_garbage_ratio_ =
+      select_budgeted_garbage_ratio(std::move(stripes), *collection_.budget, max_garbage_ratio_);
 }
 
 std::vector<StripeCollector::Selection> StripeCollector::take_failed_selections() {
@@ -156,6 +222,10 @@ bool StripeCollector::should_recompress(const PartitionTable& table, StripeId id
          get_age(id) >= collection_.recompression_age &&
          !table.needs_narrowing(table.groups[id.group_index]) &&
          context_.membership.has_version(meta::ClusterVersion::v3);
+}
+
+bool StripeCollector::may_await_locators(StripeId id, const StripeInventory& inventory) const {
+  return inventory.is_used && get_age(id) < min_age_of_used_stripe;
 }
 
 void StripeCollector::record_outcome(StripeId id, const Status& status) {
@@ -221,8 +291,7 @@ std::vector<StripeId> StripeCollector::list_candidates(const PartitionTable& tab
       continue;
     if (is_subject_to_erasure(id)) unerased_ids_.insert(id);
     const bool is_from_earlier_cycle = is_subject_to_erasure(id) && collection_.erasure->stripe_ids;
-    if (inventory.is_used && get_age(id) < min_age_of_used_stripe && !is_from_earlier_cycle)
-      continue;
+    if (may_await_locators(id, inventory) && !is_from_earlier_cycle) continue;
     // The fragments that are left may be needed when a node returns.
     if (inventory.is_decodable(table.groups[id.group_index].code) ||
         (page.status.ok() && (inventory.is_partial || page.proves_absence))) {
@@ -242,6 +311,7 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
   const auto estimate_slice = [&](size_t slice_index) -> Task<Status> {
     const std::span<const StripeId> slice = slices[slice_index];
     std::vector<StripeSample> samples;
+    std::vector<uint64_t> byte_counts;
     const auto add_sample = [&](size_t index) -> Task<Status> {
       const StripeId id = slice[index];
       const StripeInventory& inventory = page.stripes.at(id);
@@ -262,6 +332,10 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
       if (manifest.ok()) {
         samples.push_back({id, inventory.is_used, manifest->size(),
                            sample_manifest(*manifest, count, context_.runtime)});
+        uint64_t byte_count = 0;
+        for (const ManifestEntry& entry : *manifest) byte_count += entry.locator.size;
+        byte_counts.push_back(byte_count * code.data_count /
+                              std::min<size_t>(indexes.count(), code.data_count));
       }
       co_await yield_if_due(Priority::marking);
       co_return Status();
@@ -270,7 +344,7 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
     const std::vector<GarbageEstimate> garbage =
         co_await estimate_garbage(samples, collection_.find_live_blocks, fragments_, request_);
     for (size_t index = 0; index < samples.size(); ++index) {
-      estimates.push_back({samples[index].id, garbage[index]});
+      estimates.push_back({samples[index].id, garbage[index], byte_counts[index]});
     }
     co_return Status();
   };
@@ -284,21 +358,27 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
 Task<std::vector<StripeId>> StripeCollector::screen_stripes(const PartitionTable& table,
                                                             const InventoryPage& page,
                                                             std::vector<StripeId> ids) {
-  if (ids.empty() || collection_.max_garbage_ratio < max_ratio || collection_.erasure)
-    co_return ids;
+  if (ids.empty() || !may_leave_garbage()) co_return ids;
   const StripeGroup& group = table.groups[ids.front().group_index];
   if (table.needs_narrowing(group) || can_free_full_member(placement_, peers_, group))
     co_return ids;
-  const auto decodable_ids = std::ranges::partition(
-      ids, [&](StripeId id) { return !page.stripes.at(id).is_decodable(group.code); });
-  const std::vector<Estimate> estimates =
-      co_await estimate_stripes(table, page, decodable_ids, Precision::screening);
-  ids.erase(decodable_ids.begin(), ids.end());
+  std::vector<Estimate> estimates;
+  std::vector<StripeId> unscreened_ids;
+  for (const StripeId id : std::exchange(ids, {})) {
+    if (!page.stripes.at(id).is_decodable(group.code)) {
+      ids.push_back(id);
+    } else if (const auto screening = screenings_.extract(id)) {
+      estimates.push_back(screening.mapped());
+    } else {
+      unscreened_ids.push_back(id);
+    }
+  }
+  std::ranges::copy(co_await estimate_stripes(table, page, unscreened_ids, Precision::screening),
+                    std::back_inserter(estimates));
   const double put_expansion = estimate_put_expansion(placement_, peers_);
-  for (const auto& [id, garbage] : estimates) {
-    const double ratio = garbage.dead_ratio + garbage.duplicate_ratio;
-    const double freed_ratio = compute_freed_ratio(ratio, get_expansion(group.code), put_expansion);
-    if (std::max(ratio, freed_ratio) > screening_threshold * collection_.max_garbage_ratio) {
+  for (const auto& [id, garbage, byte_count] : estimates) {
+    if (compute_screened_ratio(garbage, group.code, put_expansion) >
+        max_garbage_ratio_ - screening_margin) {
       ids.push_back(id);
     } else {
       ++sampled_stripe_count_;
@@ -335,10 +415,9 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
     const double freed_ratio = compute_freed_ratio(garbage_ratio, expansion, put_expansion);
     // The parity that a wider code would save counts as garbage.
     garbage_ratio = std::max(garbage_ratio, freed_ratio);
-    return std::pair(garbage_ratio,
-                     garbage_ratio > collection_.max_garbage_ratio && freed_ratio > 0);
+    return std::pair(garbage_ratio, garbage_ratio > max_garbage_ratio_ && freed_ratio > 0);
   };
-  for (const auto& [id, garbage] : estimates) {
+  for (const auto& [id, garbage, byte_count] : estimates) {
     const StripeGroup& group = table->groups[id.group_index];
     const StripeInventory& inventory = page.stripes.at(id);
     const double expansion = get_expansion(group.code);
@@ -351,7 +430,7 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
                    table->needs_narrowing(group) || can_free_full_member(placement_, peers_, group);
     } else {
       // An absent member frees no space yet, and a put cannot deduplicate against its stripes.
-      const bool is_due = garbage_ratio > collection_.max_garbage_ratio;
+      const bool is_due = garbage_ratio > max_garbage_ratio_;
       std::tie(garbage_ratio, is_victim) = evaluate_garbage(
           garbage.dead_ratio, static_cast<double>(inventory.copies.size()) / group.code.data_count);
       if (is_due && !is_victim && !inventory.is_used) record_error(id, page.status);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/local_store_types.h"
+#include "store/stripe/garbage_budget.h"
 #include "store/stripe/stripe_compactor.h"
 
 namespace varve::store {
@@ -16,6 +17,8 @@ struct StripeCollection {
   LiveBlockFinder find_live_blocks;
   // A stripe is compacted if more than this share of its bytes is garbage.
   double max_garbage_ratio = 0;
+  // Can raise max_garbage_ratio, but only while space is plentiful.
+  std::optional<GarbageBudget> budget{};
   std::optional<StripeErasure> erasure{};
   // If not empty, the node takes its share of the groups of these nodes instead of its own.
   std::set<NodeId> replaced_ids{};
@@ -39,6 +42,8 @@ struct StripeCollection {
 std::vector<GroupIndex> list_assigned_groups(const PartitionTable& table, NodeId node_id,
                                              const std::set<NodeId>& replaced_ids = {});
 
+// Returns the bytes that clients could still write, per stored byte.
+double compute_free_ratio(const StoreUsage& usage);
 // Returns the max_garbage_ratio for nodes with this usage, which falls with their free space.
 double select_max_garbage_ratio(const StoreUsage& usage, bool is_thorough);
 
@@ -53,6 +58,7 @@ class StripeCollector {
   // Continues after errors, and returns one that no retry has resolved. Call it once.
   Task<Status> collect_stripes();
   const StripeCompactionResult& get_result() const { return compactor_.get_result(); }
+  double get_max_garbage_ratio() const { return max_garbage_ratio_; }
   uint64_t get_sampled_stripe_count() const { return sampled_stripe_count_; }
   // The listed stripes of StripeCollection::erasure that may still have a dead block.
   const std::set<StripeId>& get_unerased_ids() const { return unerased_ids_; }
@@ -61,6 +67,7 @@ class StripeCollector {
   struct Estimate {
     StripeId id;
     GarbageEstimate garbage;
+    uint64_t byte_count = 0;  // Of its blocks, extrapolated from the manifests that were read.
   };
   enum class Precision : uint8_t { screening, full };
   // Stripes of one group: those of ids in range, or all in range if ids is empty.
@@ -69,11 +76,16 @@ class StripeCollector {
     std::set<StripeId> ids{};
   };
 
+  // True unless space is short, an administrator waits for it, or data must be erased.
+  bool may_leave_garbage() const;
+  // Screens a random sample of the stripes of groups, and raises max_garbage_ratio_ by the budget.
+  Task<> apply_budget(std::span<const GroupIndex> groups);
   // Fails only if the epoch has ended.
   Task<Status> collect_selection(Selection selection);
   bool is_subject_to_erasure(StripeId id) const;
   Duration get_age(StripeId id) const;
   bool should_recompress(const PartitionTable& table, StripeId id) const;
+  bool may_await_locators(StripeId id, const StripeInventory& inventory) const;
   void record_outcome(StripeId id, const Status& status);
   // Ignores an ok status. After a transient error, the next pass tries the stripe again.
   void record_error(StripeId id, const Status& status);
@@ -98,6 +110,8 @@ class StripeCollector {
   const FragmentClient::Request request_;
   FragmentClient fragments_;
   ManifestReader manifests_;
+  double max_garbage_ratio_;
+  std::map<StripeId, Estimate> screenings_;  // Of apply_budget, until screen_stripes takes them.
   Status permanent_error_;
   // Of the current pass.
   Status transient_error_;

@@ -4,7 +4,6 @@
 #include "base/safety_rule.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
-#include "runtime/cross_thread.h"
 #include "store/client/restart_detector.h"
 #include "store/client/stripe_writer.h"
 #include "store/placement/space_budget.h"
@@ -130,6 +129,7 @@ StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& place
       handle_outcome_(std::move(handle_outcome)),
       request_{.priority = Priority::compaction, .gc_epoch = epoch},
       fragments_(context, placement, peers),
+      survivor_reader_(context, placement, peers, request_),
       list_writer_(context, placement, peers),
       batch_slots_(max_concurrent_batch_count) {}
 
@@ -291,13 +291,8 @@ Task<Result<std::vector<EncodedObject>>> StripeCompactor::load_survivors(
   std::erase_if(live_entries, [](const StripeManifest& entries) { return entries.empty(); });
   std::vector<std::vector<EncodedObject>> parts(live_entries.size());
   const auto load_part = [&](size_t index) -> Task<Status> {
-    const FragmentId id = live_entries[index].front().locator.fragment_id;
-    VARVE_CO_ASSIGN_OR_RETURN(Buffer fragment,
-                              co_await fragments_.load_fragment(request_, id, code, inventory));
-    auto extract = [fragment = std::move(fragment), entries = std::move(live_entries[index])] {
-      return extract_blocks(fragment, entries);
-    };
-    VARVE_CO_ASSIGN_OR_RETURN(parts[index], co_await run_in_worker(std::move(extract)));
+    VARVE_CO_ASSIGN_OR_RETURN(parts[index], co_await survivor_reader_.read_blocks(
+                                                std::move(live_entries[index]), code, inventory));
     co_return Status();
   };
   VARVE_CO_RETURN_IF_ERROR(co_await for_each_concurrently(parts.size(), parts.size(), load_part));

@@ -5,6 +5,7 @@
 #include "store/server/drop_list_writer.h"
 #include "store/stripe/garbage_estimate.h"
 #include "store/stripe/recompression.h"
+#include "store/stripe/survivor_reader.h"
 
 namespace varve::store {
 
@@ -107,6 +108,7 @@ class StripeCompactor {
   const OutcomeHandler handle_outcome_;
   const FragmentClient::Request request_;
   FragmentClient fragments_;
+  SurvivorReader survivor_reader_;
   DropListWriter list_writer_;
   Recompressor recompressor_;
   std::vector<std::shared_ptr<const DropList>> lists_;  // finish_victims removes them.
