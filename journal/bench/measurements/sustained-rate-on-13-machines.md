@@ -9,3 +9,50 @@ Date: 2027-01-10. Commit: a05eeecb. Status: recorded.
 3. On the same machines, how does the final code compare with c9a4ca6 through several cycles?
 
 Thirteen nodes are the fewest with 8+3 stripes. Four load machines keep three times the sustained rate from saturating the clients.
+
+## Method
+
+A model ran these. Each machine has 4 virtual cores. Five of the nodes' machines also run etcd, and each load machine runs nine gateways and one shard of the load.
+The cluster has TLS, 8+3 stripes, a `retention` of 60 s and a `cache_size` of 64 MiB. A node's log, store and etcd member share one ext4 file system of 8 GiB on a loop device.
+The network is a user-space tunnel on the same cores, with a round trip of 2 ms or more. Processors can differ twofold, and their hosts withhold time, so only runs on the same machines compare.
+
+    varve bench --workload production --disks 600 --disk-size 100G --fill-size 8M --overwrite-percent 100 --read-percent 30 --queue-depth 128 --corpus PROGRAMS --rate RATE
+
+Every run has a new cluster, and its figures begin at second 90, when history expires. Beside the load, 36 quiet disks send 10 requests/s each, and compare every read, their contents and five past states with a model.
+Every machine sampled its processors, threads, network and device, and the node's metrics, each second. Latencies count from sending.
+
+## Before
+
+**The limit.** Plain TCP among the 13 nodes carried 470 MB/s per node (325 to 709). A node must receive 2.03 bytes per client byte, so the network allows 97,000 requests/s of 31 KB without collection.
+At c9a4ca6's 0.5 copied bytes per compressed written one it is 85,000. But the tunnel and the kernel need about a core per 120 MB/s of these small messages, so the four cores allow at most 45,000, even if Varve took one.
+And the devices hold 92 GB, of which 60 s of history take 1.8 GB per 1,000 requests/s. **So space ends this benchmark at about 40,000 requests/s.**
+
+| one run each | c9a4ca6, 12,000/s for 300 s | c9a4ca6, 24,000/s offered for 220 s | a05eeecb, likewise |
+|---|---|---|---|
+| requests/s; never sent | 12,000; 14 | 17,700; 0.94 M | 18,700; 0.68 M |
+| share of the time with a sweep or copying | 77% | 78% | 69% |
+| writes/s between cycles; in the sweep and copying | 8,400; 8,400 | 20,200; 10,900, and down to 5,600 | 16,400; 12,000, and down to 7,700 |
+| write p99, likewise, ms | 115; 502 | 14,700; 19,100 | 17,500; 17,500 |
+| writes; reads: p50, p99, ms | 16, 422; 12, 97 | 89, 17,500; 22, 5,700 | 68, 16,100; 24, 5,700 |
+| quiet disks' writes: p50, p99, slowest | 13, 61, 7,200 | 19, 104, 4,600 | 23, 115, 670 |
+| longest stall | 2.3 s | 7.6 s | 3.6 s |
+| half, 90% and all nodes had folded, s | 311, 311, 311 | 228, 228, 229 | 230, 234, 236 |
+| computing, of a node's 4 cores: Varve; etcd | 0.70; 0.10 | 0.86; 0.12 | 0.91; 0.14 |
+| sending: the tunnel | 0.42 | 0.47 | 0.47 |
+| the loop device, other kernel threads and interrupts | 0.82 | 0.92 | 0.95 |
+| withheld by the host; idle | 0.27; 1.62 | 0.24; 1.34 | 0.29; 1.19 |
+| the store thread: running, waiting for a core | 26, 22% | 33, 30% | 34, 34% |
+| the first server thread, likewise | 28, 23% | 32, 31% | 33, 35% |
+| a device: busy; writes, reads and flushes per second | 55%; 1,600, 2,000, 840 | 60%; 1,500, 4,000, 790 | 68%; 1,800, 5,500, 910 |
+| device bytes per written byte | 3.39 | 3.27 | 3.15 |
+| a node sent; received, MB/s | 81; 92 | 112; 129 | 111; 129 |
+| a write in the server; a commit on the log's device; a fold | 9.9 ms; 1.1 ms; 1.4 s | 16 ms; 1.6 ms; 1.8 s | 19 ms; 1.9 ms; 1.4 s |
+| survivors copied, MB/s | 66 | 68 | 42 |
+| stored GB: mean, most | 35.5, 41.7 | 51.7, 58.9 | 56.4, 65.6 |
+
+These machines were faster than those on which c9a4ca6 had sustained 7,000 requests/s: it keeps up with 12,000 here. The bug fixes since cost no visible throughput.
+
+**Why the last were last.** There is no tail among the nodes. In the overload, the hot disks' requests queue in the clients while folds lag, which they do only during copying.
+A third of the processors and of the devices' time is idle even then. To copy 5 MB/s of survivors, a node reads 50 MB/s more, in 4,700 more requests per second.
+
+One more run of a05eeecb is left out, since its samplers failed to start by the model's error. Its clients completed about 20,000 requests/s from second 0 on.
