@@ -19,11 +19,14 @@ inline bool has_processor_features(uint64_t features) {
   return (available_features & features) == features;
 }
 
+inline void select_widest_functions(IMB_MGR* manager) { init_mb_mgr_auto(manager, nullptr); }
+
 // Returns libipsec-mb's functions for this processor, which must have IMB_CPUFLAGS_SSE.
-inline IpsecManager create_ipsec_manager() {
+inline IpsecManager create_ipsec_manager(
+    void (*select_functions)(IMB_MGR*) = select_widest_functions) {
   IpsecManager manager(alloc_mb_mgr(0), free_mb_mgr);
   VARVE_CHECK(manager != nullptr, "cannot allocate the libipsec-mb job manager");
-  init_mb_mgr_auto(manager.get(), nullptr);
+  select_functions(manager.get());
   VARVE_CHECK(manager->imb_errno == 0, "cannot initialize libipsec-mb: {}",
               imb_get_strerror(manager->imb_errno));
   return manager;
