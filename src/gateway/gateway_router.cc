@@ -508,15 +508,17 @@ void GatewayRouter::set_pending(AttachmentRoute& route, bool has_pending_request
   if (std::exchange(route.has_pending_requests, has_pending_requests) != has_pending_requests) {
     if (has_pending_requests) {
       route.last_progress_time = now;
-      ++pending_route_count_;
+      route.pending_entry.route = &route;
+      pending_routes_.push_back(route.pending_entry);
       const MonotonicTime scan_time = now + options_.owner_watch.ping_interval;
       if (scan_time < next_scan_time_.value_or(MonotonicTime::max())) {
         next_scan_time_ = scan_time;
         needs_watch = true;
       }
-    } else if (--pending_route_count_ == 0) {
-      needs_watch |=
-          now - std::exchange(last_idle_time_, now) >= options_.owner_watch.ping_interval / 2;
+    } else {
+      route.pending_entry.unlink();
+      needs_watch |= pending_routes_.empty() && now - std::exchange(last_idle_time_, now) >=
+                                                    options_.owner_watch.ping_interval / 2;
     }
   }
   if (needs_watch) needs_watch_.notify_all();
@@ -544,7 +546,7 @@ Task<> GatewayRouter::watch_routes() {
       ping_servers_and_update_metrics();
     }
     if (is_ping_due || is_scan_due(now)) next_scan_time_ = scan_routes(now);
-    if (pending_route_count_ == 0 && !has_unresponsive_server_) next_scan_time_.reset();
+    if (pending_routes_.empty() && !has_unresponsive_server_) next_scan_time_.reset();
   }
 }
 
@@ -553,11 +555,11 @@ std::optional<MonotonicTime> GatewayRouter::scan_routes(MonotonicTime now) {
   std::optional<MonotonicTime> next_time;
   has_unresponsive_server_ = false;
   std::set<std::string> stalled_addresses;
-  for (AttachmentRoute& route : routes_) {
-    if (route.server == nullptr) continue;
+  const auto scan_route = [&](AttachmentRoute& route) {
+    if (route.server == nullptr) return;
     const Duration unresponsive_duration = route.server->get_unresponsive_duration();
     has_unresponsive_server_ |= unresponsive_duration > Duration::zero();
-    if (!route.has_pending_requests && unresponsive_duration == Duration::zero()) continue;
+    if (!route.has_pending_requests && unresponsive_duration == Duration::zero()) return;
     const Duration wait =
         route.has_pending_requests ? now - route.last_progress_time : unresponsive_duration;
     next_time =
@@ -567,6 +569,11 @@ std::optional<MonotonicTime> GatewayRouter::scan_routes(MonotonicTime now) {
       if (!route.server->has_recent_reply(interval))
         stalled_addresses.insert(route.server->get_address());
     }
+  };
+  if (servers_.has_unresponsive_server()) {
+    std::ranges::for_each(routes_, scan_route);
+  } else {
+    for (const AttachmentRoute::PendingEntry& entry : pending_routes_) scan_route(*entry.route);
   }
   // The first successor may have failed with the owner, and is then skipped without a delay.
   for (const std::string& address : stalled_addresses)

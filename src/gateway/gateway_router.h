@@ -17,6 +17,10 @@ namespace varve::gateway {
 struct AttachmentRoute : ListHook {
   nbd::RemoteServer* server = nullptr;  // Null until the first connection after a restart.
   bool has_pending_requests = false;
+  // It is in the router's list while has_pending_requests.
+  struct PendingEntry : ListHook {
+    AttachmentRoute* route = nullptr;
+  } pending_entry;
   MonotonicTime last_progress_time;
   // Notified every ping_interval while a reply is overdue, or the server has long been
   // unresponsive.
@@ -53,7 +57,7 @@ class GatewayRouter {
   bool has_outage(const nbd::RemoteServer& server) const;
   // The route is watched until it is destroyed.
   void add_route(AttachmentRoute& route) { routes_.push_back(route); }
-  // Sets route.has_pending_requests. It must be false when the route is destroyed.
+  // Sets route.has_pending_requests.
   void set_pending(AttachmentRoute& route, bool has_pending_requests, MonotonicTime now);
   // Tells the server of connection that its attachment will not be resumed. If the server does not
   // confirm that, it repeats it on another connection, which it opens with resumption. connection
@@ -150,9 +154,9 @@ class GatewayRouter {
   nbd::RemoteServers servers_;
   std::vector<std::string> discovered_addresses_;
   IntrusiveList<AttachmentRoute> routes_;
-  size_t pending_route_count_ = 0;
+  IntrusiveList<AttachmentRoute::PendingEntry> pending_routes_;
   bool has_unresponsive_server_ = false;  // At the last scan.
-  MonotonicTime last_idle_time_;          // When pending_route_count_ last fell to zero.
+  MonotonicTime last_idle_time_;          // When pending_routes_ last became empty.
   // Empty while no route needs to be watched closely.
   std::optional<MonotonicTime> next_scan_time_;
   Condition needs_watch_;

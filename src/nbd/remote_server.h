@@ -109,6 +109,11 @@ class RemoteServers {
     return servers_.try_emplace(address, context_, address, options_, health_, health_id)
         .first->second;
   }
+  bool has_unresponsive_server() const {
+    return std::ranges::any_of(servers_, [](const auto& entry) {
+      return entry.second.get_unresponsive_duration() > Duration::zero();
+    });
+  }
 
  private:
   ConnectionContext context_;

@@ -36,6 +36,8 @@ Status UringQueue::initialize() {
                       "enabled, also in a container's seccomp profile",
                       format_errno(-result));
   }
+  // It saves a look-up of the descriptor in each io_uring_enter. A failure changes nothing else.
+  io_uring_register_ring_fd(&ring_);
   is_initialized_ = true;
   return {};
 }
