@@ -19,7 +19,10 @@ Task<Result<size_t>> TlsRecordStream::receive(Buffer destination) {
   while (true) {
     size_t required_size = 0;
     const size_t size = decode_buffered_records(destination.get_span(), required_size);
-    if (size > 0 || decoder_.is_closed() || destination.empty()) co_return size;
+    if (size > 0 || decoder_.is_closed() || destination.empty()) {
+      if (check_peer_) VARVE_CO_RETURN_IF_ERROR(check_peer_());
+      co_return size;
+    }
     VARVE_CO_RETURN_IF_ERROR(status_);
     // Data is never longer than its ciphertext, so this waits for no byte beyond the expected ones.
     VARVE_CO_RETURN_IF_ERROR(co_await reader_.fill(std::max(required_size, awaited_size)));

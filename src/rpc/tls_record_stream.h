@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "rpc/ciphertext_sender.h"
 #include "rpc/tls_records.h"
 #include "runtime/socket_reader.h"
@@ -10,10 +12,13 @@ namespace varve::rpc {
 // invalid record or a fatal alert, every send fails, and every receive after the valid data.
 class TlsRecordStream {
  public:
+  // A receive returns the error of check_peer, if that is set, instead of its data.
   TlsRecordStream(SocketReader& reader, CiphertextSender& sender, TrafficKey input_key,
-                  TrafficKey output_key, uint64_t records_per_key)
+                  TrafficKey output_key, uint64_t records_per_key,
+                  std::function<Status()> check_peer = {})
       : reader_(reader),
         sender_(sender),
+        check_peer_(std::move(check_peer)),
         decoder_(std::move(input_key)),
         encoder_(std::move(output_key), records_per_key) {}
 
@@ -34,6 +39,7 @@ class TlsRecordStream {
 
   SocketReader& reader_;
   CiphertextSender& sender_;
+  const std::function<Status()> check_peer_;
   TlsRecordDecoder decoder_;
   TlsRecordEncoder encoder_;
   Buffer remainder_;  // The data of the last record that did not fit its destination.

@@ -111,7 +111,7 @@ void TlsSocket::finish_handshake() {
         reader_, sender_,
         TrafficKey(std::move(input_cipher), is_server ? *client_secret_ : *server_secret_),
         TrafficKey(AesGcm::create(), is_server ? *server_secret_ : *client_secret_),
-        records_per_key_);
+        records_per_key_, [this] { return check_peer_is_not_revoked(); });
     session_.reset();
   }
   for (std::optional<TrafficSecret>* secret : {&client_secret_, &server_secret_}) {
@@ -148,15 +148,8 @@ Task<Status> TlsSocket::perform_handshake() {
 }
 
 Task<Result<size_t>> TlsSocket::receive(Buffer destination) {
-  Task<Result<size_t>> task = record_stream_ ? record_stream_->receive(std::move(destination))
-                                             : receive_with_openssl(std::move(destination));
-  return revocations_ == nullptr ? std::move(task) : check_peer_after(std::move(task));
-}
-
-Task<Result<size_t>> TlsSocket::check_peer_after(Task<Result<size_t>> receive) {
-  VARVE_CO_ASSIGN_OR_RETURN(const size_t size, co_await receive);
-  VARVE_CO_RETURN_IF_ERROR(check_peer_is_not_revoked());
-  co_return size;
+  return record_stream_ ? record_stream_->receive(std::move(destination))
+                        : receive_with_openssl(std::move(destination));
 }
 
 void TlsSocket::expect_input(size_t size) {
@@ -204,6 +197,7 @@ Task<Result<size_t>> TlsSocket::receive_with_openssl(Buffer destination) {
     }
     co_return make_error(StatusCode::kUnavailable, "TLS receive failed: {}", take_openssl_error());
   }
+  VARVE_CO_RETURN_IF_ERROR(check_peer_is_not_revoked());
   co_return total_size;
 }
 

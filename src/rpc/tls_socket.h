@@ -61,7 +61,6 @@ class TlsSocket final : public Socket, public BorrowingSender {
   void finish_handshake();
   Task<Result<size_t>> receive_with_openssl(Buffer destination);
   Task<Status> send_with_openssl(BufferChain chain);
-  Task<Result<size_t>> check_peer_after(Task<Result<size_t>> receive);
   bool has_too_many_alerts() const;
   Status check_peer_is_not_revoked();
   Status limit_key_usage(size_t record_size);
