@@ -16,6 +16,7 @@ Generated by `scripts/index-journal`.
 | [Keyed checksums](decisions/keyed-checksums.md) | 2027-01-08 | current |
 | [The replicated log](decisions/log.md) | 2027-01-08 | current |
 | [A takeover does not wait for the lease](decisions/no-wait-for-the-lease.md) | 2027-01-10 | current |
+| [Pairs instead of ticks at low rates](decisions/paired-entries.md) | 2027-01-10 | current |
 | [A rare large write takes the log](decisions/rare-large-writes.md) | 2027-01-10 | current |
 | [Ticks or latency, and what makes the p99 of `mixed`](decisions/ticks-or-latency.md) | 2027-01-10 | current |
 

@@ -79,21 +79,30 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
   } else {
     ticks_.record_entry(header.disk_id, payload.size());
   }
-  if (!ticks_.is_periodic()) ticks_.update_period(now);  // Otherwise run_ticks does.
-  if (write_class == WriteClass::synchronous || !ticks_.is_periodic()) {
-    ++immediate_entry_count_;
-    const MonotonicTime poll_deadline = serial_writer_.record_arrival(1, now);
-    if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
-  }
+  // Otherwise run_ticks does.
+  if (!ticks_.is_periodic()) ticks_.update_period(now, smoothed_latency_);
   const ByteSpan compressed_payload = compressor_.try_compress(header, payload, now);
   if (!compressed_payload.empty()) payload = compressed_payload;
   compressor_.record_duration(now, context_.runtime.get_monotonic_time());
+  if (write_class == WriteClass::asynchronous && ticks_.is_pairing() && builder_.is_empty() &&
+      payload.size() < options_.min_coded_batch_size) {
+    pairing_deadline_ = now + ticks_.get_pairing_timeout();
+  } else if (write_class == WriteClass::synchronous || !ticks_.is_periodic()) {
+    add_immediate_entry(now);
+  }
   // With CRC32C, the stale payload under a torn frame can pass for the new one.
   const bool is_keyed = is_rule_enforced("log.keyed_checksums");
   AppendedEntry entry =
       builder_.append(header, payload, is_keyed ? checksum_key_ : no_checksum_key);
   if (tick_task_.empty() || can_admit_batch()) has_work_.notify_all();
   return entry;
+}
+
+void BatchReplicator::add_immediate_entry(MonotonicTime now) {
+  pairing_deadline_ = MonotonicTime::max();
+  ++immediate_entry_count_;
+  const MonotonicTime poll_deadline = serial_writer_.record_arrival(1, now);
+  if (!ticks_.is_periodic()) context_.runtime.poll_until(poll_deadline);
 }
 
 PendingConfirmation BatchReplicator::request_confirmation() {
@@ -214,7 +223,7 @@ Task<> BatchReplicator::run_ticks() {
     is_tick_due_ = true;
     has_work_.notify_all();
     co_await sleep_until(next_tick_time);
-    ticks_.update_period(next_tick_time);
+    ticks_.update_period(next_tick_time, smoothed_latency_);
   }
   is_tick_due_ = true;
   has_work_.notify_all();
@@ -226,12 +235,14 @@ Task<> BatchReplicator::run_sender() {
     if (has_unhandled_failure_) {
       co_await context_.runtime.wait_for_next_iteration();
     } else if (!can_admit_batch()) {
-      co_await has_work_.wait_until(std::min(get_next_hedge_time(), appends_.get_next_deadline()));
+      co_await has_work_.wait_until(
+          std::min({get_next_hedge_time(), appends_.get_next_deadline(), pairing_deadline_}));
     }
     co_await context_.runtime.wait_for_end_of_iteration();
     if (is_fenced_) co_return;
     const MonotonicTime now = context_.runtime.get_monotonic_time();
     if (ticks_.is_periodic() && tick_task_.empty()) tick_task_.spawn(run_ticks());
+    if (now >= pairing_deadline_) add_immediate_entry(now);
     admit_batches(now);
     appends_.expire_calls(now, [this](const SentAppend& append) {
       return is_queued_at_member(append.member_index, append.stamp.send_time);
@@ -262,6 +273,7 @@ void BatchReplicator::admit_batches(MonotonicTime now) {
   while (can_admit_batch()) {
     const size_t immediate_count = std::min(immediate_entry_count_, builder_.get_entry_count());
     immediate_entry_count_ -= immediate_count;
+    pairing_deadline_ = MonotonicTime::max();
     window_.push_back({.immediate_entry_count = immediate_count,
                        .is_periodic = is_tick_due_ && immediate_count == 0,
                        .bytes = builder_.take_batch(durable_through_)});

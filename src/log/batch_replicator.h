@@ -90,6 +90,7 @@ class BatchReplicator {
     void fall_back_to_copies();
   };
 
+  void add_immediate_entry(MonotonicTime now);
   Task<> run_ticks();
   Task<> run_sender();
   // True if the oldest unsent batch leaves now.
@@ -149,6 +150,8 @@ class BatchReplicator {
   SerialWriterDetector serial_writer_;
   TickSchedule ticks_{options_.max_batch_delay};
   bool is_tick_due_ = false;  // A tick has passed, and its entries have not left.
+  // When the first entry in builder_ becomes immediate, if it waits for a second one.
+  MonotonicTime pairing_deadline_ = MonotonicTime::max();
   PayloadCompressor compressor_;
   SegmentMembers members_;
   std::deque<InFlightBatch> window_;  // The batches after durable_through_.

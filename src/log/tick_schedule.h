@@ -10,17 +10,22 @@ namespace varve::log {
 // Chooses the period of a stream's batches from its load. Ticks are the multiples of the period in
 // cluster time, and each period divides the next longer one, so the batches of all streams reach a
 // log node together and share a sync. Only cost depends on the phase. See
-// journal/log/decisions/acknowledgement-path.md. Performs no I/O and reads no clock. Thread: one
-// event loop.
+// journal/log/decisions/acknowledgement-path.md. At a few entries per period, a fast log pairs
+// entries instead, which sends hardly more batches and halves their wait
+// (journal/log/decisions/paired-entries.md). Performs no I/O and reads no clock. Thread: one event
+// loop.
 class TickSchedule {
  public:
   explicit TickSchedule(Duration max_period) : max_period_(max_period) {}
 
   // For each entry that may wait for a tick.
   void record_entry(DiskId disk_id, uint64_t payload_size);
-  void update_period(MonotonicTime now);
+  void update_period(MonotonicTime now, Duration log_latency);
 
-  // False while entries are too rare for waiting to merge them.
+  // True while an entry waits for the next one, for at most get_pairing_timeout().
+  bool is_pairing() const { return is_pairing_; }
+  Duration get_pairing_timeout() const { return max_period_ * 3 / 4; }
+  // True while entries wait for ticks. It excludes is_pairing().
   bool is_periodic() const { return period_ > Duration::zero(); }
   // The result is positive. Precondition: is_periodic().
   Duration get_delay_to_next_tick(WallTime cluster_time) const {
@@ -32,6 +37,7 @@ class TickSchedule {
 
   Duration max_period_;
   Duration period_{};
+  bool is_pairing_ = false;
   MonotonicTime sample_start_time_;
   uint64_t entry_count_ = 0;
   uint64_t payload_bytes_ = 0;

@@ -50,5 +50,49 @@ TEST_F(PeriodicBatchesTest, FencedWriterStopsDeferringInput) {
   EXPECT_FALSE(input_.is_active());
 }
 
+// Four disks write twice per period in total.
+class PairedEntriesTest : public testing::Test {
+ protected:
+  PairedEntriesTest() {
+    for (int index = 0; index < 100; ++index) append_and_run(100, period / 2);
+    stream_.get_cluster().run_for(2 * period);
+  }
+
+  BatchNumber append_and_run(uint32_t payload_size, Duration duration,
+                             WriteClass write_class = WriteClass::asynchronous) {
+    TestEntry entry = create_test_entry(++entry_count_, payload_size);
+    entry.header.disk_id = DiskId{1 + entry_count_ % 4};
+    const BatchNumber batch_number =
+        stream_.get_writer().append(entry.header, entry.payload, write_class).batch_number;
+    stream_.get_cluster().run_for(duration);
+    return batch_number;
+  }
+
+  TestStream stream_;
+  uint64_t entry_count_ = 0;
+};
+
+TEST_F(PairedEntriesTest, SecondEntrySendsTheBatchAtOnce) {
+  for (int index = 0; index < 50; ++index) {
+    const BatchNumber batch_number = append_and_run(100, period / 2);
+    ASSERT_EQ(append_and_run(100, period / 2), batch_number);
+    ASSERT_EQ(stream_.get_writer().get_durable_batch_number(), batch_number);
+  }
+}
+
+TEST_F(PairedEntriesTest, LoneEntryLeavesAfterTheTimeout) {
+  const BatchNumber batch_number = append_and_run(100, period * 2 / 3);
+  EXPECT_LT(stream_.get_writer().get_durable_batch_number(), batch_number);
+  stream_.get_cluster().run_for(period * 2 / 3);
+  EXPECT_EQ(stream_.get_writer().get_durable_batch_number(), batch_number);
+}
+
+TEST_F(PairedEntriesTest, LargeOrSynchronousEntryWaitsForNoOther) {
+  const BatchNumber large_batch = append_and_run(70'000, period / 10);
+  const BatchNumber synchronous_batch = append_and_run(100, period / 10, WriteClass::synchronous);
+  EXPECT_GT(synchronous_batch, large_batch);
+  EXPECT_GT(append_and_run(100, period / 10), synchronous_batch);
+}
+
 }  // namespace
 }  // namespace varve::log

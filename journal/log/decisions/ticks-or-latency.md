@@ -2,6 +2,8 @@
 
 Date: 2027-01-10. Commit: ad20f02. Status: current.
 
+At the rate of `mixed`, [pairs](paired-entries.md) have since replaced ticks on a fast log.
+
 **Problem.** The write p50 of `mixed` is 3.4 ms, against 2.2 in de1f7e8, and its p99 is 9 ms, where the target is 5.
 
 **Method.** A temporary build switched the policy every 1.5 s in running nodes, and traced each write in the load generator, the gateway and the owner. It ran on quiet 32-core VMs without AVX-512, where the five nodes share one virtual disk.
