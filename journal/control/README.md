@@ -10,6 +10,7 @@ Generated by `scripts/index-journal`.
 | [The control plane and the command line](decisions/control-plane.md) | 2027-01-08 | current |
 | [Commands that destroy or misread](decisions/destructive-commands.md) | 2027-01-08 | current |
 | [The HTTP API translates into the changes of the command line](decisions/http-api.md) | 2027-01-10 | current |
+| [Telling a loaded node from a slow one](decisions/load-is-not-slowness.md) | 2027-01-10 | current |
 | [OpenStack gets a project per tenant, and Nova looks up export names](decisions/openstack.md) | 2027-01-10 | current |
 | [Peer health and failed devices](decisions/peer-health.md) | 2027-01-08 | current |
 | [Usage is sampled into a ledger, and latency is measured with the loop's cached time](decisions/usage.md) | 2027-01-10 | current |
@@ -27,6 +28,7 @@ Generated by `scripts/index-journal`.
 |---|---|---|
 | [Three errors of the HTTP API named no field](bugs/api-errors-without-a-field.md) | 2027-01-10 | fixed |
 | [An attachment and its grant diverged](bugs/attachment-and-grant-diverge.md) | 2027-01-10 | fixed |
+| [A node whose own clients filled its link counted as slow](bugs/busy-link-counts-as-slow.md) | 2027-01-10 | fixed |
 | [A change was applied after its failure had been reported](bugs/change-applied-after-its-failure.md) | 2027-01-10 | fixed |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
 | [Cinder's cleanup of a failed creation deleted the volume that it had since created](bugs/cinder-cleanup-deletes-the-next-attempt.md) | 2027-01-10 | fixed |

@@ -27,6 +27,7 @@ Generated by `scripts/index-journal`.
 | [Short folds on a slow store, and backlogs that spread](decisions/short-folds-and-spread-backlogs.md) | 2027-01-10 | current |
 | [A snapshot is a record beside its disk, with a head of one state](decisions/snapshots.md) | 2027-01-10 | current |
 | [Cheap changes of owner](decisions/takeover.md) | 2027-01-08 | current |
+| [Windows that follow the measured delay](decisions/windows-from-measured-delay.md) | 2027-01-10 | current |
 
 ## Measurements
 

@@ -44,6 +44,7 @@ Generated by `scripts/index-journal`.
 | [A log node discarded a batch after a transient read error](bugs/log-discards-batch-after-read-error.md) | 2027-01-09 | fixed |
 | [A write could have its three copies in one failure domain](bugs/log-write-in-one-failure-domain.md) | 2027-01-09 | fixed |
 | [A client that overwrites its last write is taken for a journal](bugs/overwrites-look-like-a-journal.md) | 2027-01-10 | fixed |
+| [The reads of recovered payloads stopped the successor's stream](bugs/recovered-payloads-flood-connections.md) | 2027-01-10 | fixed |
 | [A former owner served stale reads after a cut-off node was replaced](bugs/replaced-member-counts-as-seal.md) | 2027-01-09 | fixed |
 | [Restarts filled the log's device, and the node never started again](bugs/restarts-fill-log-device.md) | 2027-01-09 | fixed |
 | [On slow log devices, a burst stopped streams and fenced healthy owners](bugs/slow-devices-stop-streams.md) | 2027-01-10 | fixed |

@@ -20,11 +20,13 @@ constexpr Duration comparison_period = 300ms;
 
 HealthAgent::HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
                          const std::vector<health::Device>& devices,
-                         std::vector<health::ExcludedDevice> excluded_devices, LoopProbe probe_loop)
+                         std::vector<health::ExcludedDevice> excluded_devices, LoopProbe probe_loop,
+                         const NetworkTraffic& traffic)
     : context_(context),
       devices_(context.runtime, devices),
       excluded_devices_(std::move(excluded_devices)),
-      probe_loop_(std::move(probe_loop)) {
+      probe_loop_(std::move(probe_loop)),
+      traffic_(traffic) {
   server.register_message_handler<health::ServiceProbeRequest>(
       meta::probe_services_method, std::bind_front(&HealthAgent::handle_service_probe, this));
   server.register_message_handler<health::ExchangeRequest>(
@@ -137,6 +139,8 @@ Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(
   }
   auto response = health::encode_observations(context_.health.take_observations());
   response.mutable_devices()->Add(devices_.get_reports().begin(), devices_.get_reports().end());
+  *response.mutable_link() = link_.add_sample(context_.runtime.get_monotonic_time(),
+                                              traffic_.sent_bytes, traffic_.received_bytes);
   // Only the log is impaired: the store works without that device.
   if (const health::ExcludedDevice* const excluded = find_excluded_log_device()) {
     health::DeviceReport& report = *response.add_devices();
@@ -165,6 +169,7 @@ Task<Result<health::CompareResponse>> HealthAgent::handle_comparison(
   response.set_is_slow(std::ranges::any_of(round_trips, [&](const Result<Duration>& reference) {
     return reference.ok() && health::is_latency_outlier(*round_trips.front(), *reference);
   }));
+  response.set_round_trip_ns(round_trips.front()->count());
   co_return response;
 }
 

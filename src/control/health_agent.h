@@ -1,9 +1,11 @@
 #pragma once
 
 #include "health/device_monitor.h"
+#include "health/link_load.h"
 #include "health/service_verdict.h"
 #include "meta/cluster/node_context.h"
 #include "rpc/rpc_server.h"
+#include "runtime/network_traffic.h"
 
 namespace varve::control {
 
@@ -17,7 +19,8 @@ class HealthAgent {
 
   HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
               const std::vector<health::Device>& devices,
-              std::vector<health::ExcludedDevice> excluded_devices, LoopProbe probe_loop);
+              std::vector<health::ExcludedDevice> excluded_devices, LoopProbe probe_loop,
+              const NetworkTraffic& traffic);
 
   // The log could not be opened, although its device has passed the probes. It then counts as
   // excluded.
@@ -51,8 +54,10 @@ class HealthAgent {
 
   meta::NodeContext context_;
   health::DeviceMonitor devices_;
+  health::LinkMeter link_;
   std::vector<health::ExcludedDevice> excluded_devices_;
   LoopProbe probe_loop_;
+  const NetworkTraffic& traffic_;
   health::ServiceSet blocked_services_;  // Of this node, in the last verdict.
   // The median latency of the cluster's devices, by each directory of this node that is slow.
   std::map<std::string, Duration> slow_directories_;

@@ -4,6 +4,7 @@
 
 #include "control/control_methods.h"
 #include "control/node_lifecycle.h"
+#include "health/link_load.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -13,8 +14,8 @@ constexpr size_t max_suspect_count = 4;
 // The reports of one round arrive within this time.
 constexpr Duration dispatch_delay = 30ms;
 constexpr Duration request_timeout = 3s;
-// A single pause makes only one measurement slow.
-constexpr int slow_measurement_count = 2;
+// Shortly before the observers of a slow node respond.
+constexpr Duration report_refresh_delay = 300ms;
 // A slow node is healthy again after this many fast measurements in a row, one second apart.
 constexpr int fast_measurement_count = 5;
 
@@ -80,20 +81,36 @@ Task<> SlowNodeDetector::dispatch_suspicions() {
 
 Task<> SlowNodeDetector::monitor_node(NodeId node_id) {
   monitored_nodes_.insert(node_id);
-  for (int slow_count = 1; !slow_nodes_.contains(node_id); ++slow_count) {
-    if (!co_await measure_node(node_id) || health::is_cluster_overloaded(reports_) ||
+  health::DelayEpisode episode{.node_id = node_id};
+  while (!slow_nodes_.contains(node_id)) {
+    const std::optional<Duration> round_trip = co_await measure_node(node_id);
+    const MonotonicTime now = context_.runtime.get_monotonic_time();
+    if (!round_trip) delay_history_.add_transient_episode(episode, now);
+    if (!round_trip || health::is_cluster_overloaded(reports_) ||
         slow_nodes_.size() >= health::get_max_slow_node_count(reports_.size())) {
       break;
     }
-    if (slow_count < slow_measurement_count) continue;
-    spdlog::warn("event=node_slow node_id={}", node_id);
+    ++episode.measurement_count;
+    episode.max_round_trip = std::max(episode.max_round_trip, *round_trip);
+    episode.has_dominant_traffic = health::has_dominant_traffic(reports_, node_id);
+    if (!delay_history_.is_node_slow(episode, now)) continue;
+    delay_history_.add_evacuation(episode, now);
+    spdlog::warn("event=node_slow node_id={} round_trip_ms={} measurement_count={}", node_id,
+                 episode.max_round_trip / 1ms, episode.measurement_count);
     slow_nodes_.insert(node_id);
     publish_verdict();
   }
+  bool is_verdict_confirmed = false;
   for (int fast_count = 0; slow_nodes_.contains(node_id);) {
     co_await sleep_for(1s);
-    fast_count = co_await measure_node(node_id) ? 0 : fast_count + 1;
+    const bool is_slow = (co_await measure_node(node_id)).has_value();
+    is_verdict_confirmed |= is_slow;
+    fast_count = is_slow ? 0 : fast_count + 1;
     if (fast_count < fast_measurement_count) continue;
+    if (!is_verdict_confirmed && episode.measurement_count > 0) {
+      episode.measurement_count += 2;  // It may have lasted through the first second of sleep.
+      delay_history_.add_transient_episode(episode, context_.runtime.get_monotonic_time());
+    }
     spdlog::info("event=node_no_longer_slow node_id={}", node_id);
     slow_nodes_.erase(node_id);
     publish_verdict();
@@ -101,7 +118,9 @@ Task<> SlowNodeDetector::monitor_node(NodeId node_id) {
   monitored_nodes_.erase(node_id);
 }
 
-Task<bool> SlowNodeDetector::measure_node(NodeId node_id) {
+Task<std::optional<Duration>> SlowNodeDetector::measure_node(NodeId node_id) {
+  TaskGroup refresh;
+  refresh.spawn(refresh_report(node_id));
   const std::vector<NodeId> observer_ids = select_observers(node_id);
   std::vector<Task<Result<health::CompareResponse>>> calls;
   for (const NodeId observer_id : observer_ids) {
@@ -114,9 +133,18 @@ Task<bool> SlowNodeDetector::measure_node(NodeId node_id) {
         context_, observer_id, compare_latency_method, request, request_timeout));
   }
   const auto responses = co_await wait_for_all(std::move(calls));
-  co_return std::ranges::count_if(responses, [](const Result<health::CompareResponse>& response) {
-    return response.ok() && response->is_slow();
-  }) >= 2;
+  std::vector<Duration> round_trips;
+  for (const Result<health::CompareResponse>& response : responses) {
+    if (response.ok() && response->is_slow()) round_trips.emplace_back(response->round_trip_ns());
+  }
+  if (round_trips.size() < 2 || health::is_link_busy(reports_, node_id)) co_return std::nullopt;
+  co_return std::ranges::min(round_trips);
+}
+
+// The report then has the node's traffic during the measurement.
+Task<> SlowNodeDetector::refresh_report(NodeId node_id) {
+  co_await sleep_for(report_refresh_delay);
+  co_await send_verdict(node_id);
 }
 
 std::vector<NodeId> SlowNodeDetector::select_observers(NodeId node_id) const {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "control/service_monitor.h"
+#include "health/delay_history.h"
 #include "health/verdict.h"
 #include "meta/cluster/node_context.h"
 #include "runtime/task_group.h"
@@ -26,8 +27,9 @@ class SlowNodeDetector {
   Task<> dispatch_suspicions();
   // Returns once the node is neither suspected nor slow.
   Task<> monitor_node(NodeId node_id);
-  // Returns whether two observers find the node slow now.
-  Task<bool> measure_node(NodeId node_id);
+  // Returns the node's round trip if two observers find it slow now, and its link is not busy.
+  Task<std::optional<Duration>> measure_node(NodeId node_id);
+  Task<> refresh_report(NodeId node_id);
   std::vector<NodeId> select_observers(NodeId node_id) const;
   Task<> send_verdict(NodeId node_id);
   void publish_verdict();
@@ -35,6 +37,7 @@ class SlowNodeDetector {
   meta::NodeContext context_;
   health::NodeReports reports_;
   std::set<NodeId> slow_nodes_;
+  health::DelayHistory delay_history_;
   health::ExchangeRequest verdict_;
   std::map<NodeId, size_t> suspicion_counts_;  // Since the last dispatch.
   std::set<NodeId> monitored_nodes_;

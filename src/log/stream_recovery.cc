@@ -224,12 +224,16 @@ Task<Result<std::vector<Buffer>>> RecoveredStream::read_payloads(
   const std::vector<ReadGroup> groups = group_locations(locations, options_.max_read_size);
   std::vector<Buffer> payloads(locations.size());
   std::vector<PayloadPiece> pieces(locations.size());
-  const auto read_group = [&](size_t group_index) {
+  const auto read_group = [&](size_t group_index) -> Task<Status> {
     const ReadGroup& group = groups[group_index];
-    const Duration hedge_delay = options_.min_hedge_delay * (2 + 4 * group.size / mebibyte);
-    return call_nodes_with_hedging(holders_, 1, hedge_delay, [&](NodeId node_id) {
-      return fetch_payloads(node_id, group.indexes, locations, pieces, payloads);
-    });
+    PayloadReadWindow::Transfer transfer(*read_window_, group.size);
+    const Duration hedge_delay = 2 * (options_.min_hedge_delay + transfer.estimate_latency());
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await call_nodes_with_hedging(holders_, 1, hedge_delay, [&](NodeId node_id) {
+          return fetch_payloads(node_id, group.indexes, locations, pieces, payloads);
+        }));
+    transfer.record_success();
+    co_return Status();
   };
   VARVE_CO_RETURN_IF_ERROR(
       co_await for_each_concurrently(groups.size(), max_concurrent_read_count, read_group));

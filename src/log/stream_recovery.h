@@ -3,6 +3,7 @@
 #include "base/hash.h"
 #include "log/batch_coding.h"
 #include "log/log_protocol.h"
+#include "log/payload_read_window.h"
 #include "log/stream_options.h"
 #include "log/stream_record.h"
 #include "meta/cluster/node_context.h"
@@ -37,6 +38,11 @@ class RecoveredStream {
   Task<Result<std::vector<RecoveredEntry>>> read_entries(DiskId disk_id);
   // Returns the verified payloads, in order, coalescing the reads.
   Task<Result<std::vector<Buffer>>> read_payloads(std::vector<PayloadLocation> locations);
+  PayloadReadWindow& get_read_window() { return *read_window_; }
+  // Call it before the first read, with the window of the thread's other recovered streams.
+  void share_read_window(std::shared_ptr<PayloadReadWindow> window) {
+    read_window_ = std::move(window);
+  }
 
  private:
   using EntryList = Result<std::vector<RecoveredEntry>>;
@@ -64,6 +70,7 @@ class RecoveredStream {
   const uint32_t accepted_loss_count_;
   const bool is_handover_;
   std::vector<NodeId> holders_;  // The one that responded most recently is first.
+  std::shared_ptr<PayloadReadWindow> read_window_ = std::make_shared<PayloadReadWindow>();
   std::map<DiskId, Future<EntryList>> entry_requests_;
   TaskGroup tasks_;
 };

@@ -191,7 +191,8 @@ Task<Status> Node::start_control_loop() {
     return probe_started_loop(*loop, is_ready_);
   };
   health_agent_.emplace(control_loop_.create_context(get_id(), *clock_, health_, seal_token_),
-                        server, options_.devices, options_.excluded_devices, probe_loop);
+                        server, options_.devices, options_.excluded_devices, probe_loop,
+                        *environment_.traffic);
   gc::serve_unused_directories(server, control_loop_.get_runtime(), options_.unused_directories);
   // The start itself may be waiting for the metadata journal on that device.
   if (options_.is_log_excluded())

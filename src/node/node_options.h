@@ -10,6 +10,7 @@
 #include "meta/journal/recovery_coordinator.h"
 #include "meta/time/synchronized_clock.h"
 #include "nbd/nbd_options.h"
+#include "runtime/network_traffic.h"
 #include "store/server/store_node_options.h"
 
 namespace varve::node {
@@ -88,6 +89,7 @@ struct NodeEnvironment {
   MetaStoreFactory create_recovery_record_store;
   meta::RecoveredStoreFactory create_recovered_store;
   const rpc::TlsContext* tls = nullptr;
+  const NetworkTraffic* traffic = &process_traffic;
   // For `cluster status`, and both optional: a client of each single etcd member, by endpoint, and
   // a function that fills in the pid, directories and resource usage of the process.
   std::map<std::string, MetaStoreFactory> etcd_member_factories;

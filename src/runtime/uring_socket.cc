@@ -13,6 +13,7 @@
 #include "runtime/borrowing_sender.h"
 #include "runtime/chain_cursor.h"
 #include "runtime/descriptor_reserve.h"
+#include "runtime/network_traffic.h"
 #include "runtime/nonblocking_sender.h"
 #include "runtime/socket_error.h"
 #include "runtime/tcp_state.h"
@@ -170,6 +171,7 @@ class UringSocket final : public Socket, public NonblockingSender, public Borrow
       if (const int error_number = resolve_socket_error(*descriptor_, -operation->result))
         co_return make_socket_error("receive from", peer_address_, error_number);
     }
+    process_traffic.received_bytes += operation->result;
     has_unread_input_ = (operation->flags & IORING_CQE_F_SOCK_NONEMPTY) != 0;
     if (has_unread_input_ && allows_deferred_input_)
       runtime_->get_deferred_input().record_unread_input();
@@ -215,6 +217,7 @@ class UringSocket final : public Socket, public NonblockingSender, public Borrow
       if (operation->result < 0 && !operation.should_retry()) {
         co_return make_send_error(-operation->result);
       }
+      count_sent_bytes(operation->result);
     }
     co_return Status();
   }
@@ -232,6 +235,7 @@ class UringSocket final : public Socket, public NonblockingSender, public Borrow
       const ssize_t result =
           ::sendmsg(descriptor_->get_number(), &message, MSG_DONTWAIT | MSG_NOSIGNAL);
       if (result < 0 && errno != EAGAIN) return fail_send(errno);
+      count_sent_bytes(result);
       if (std::cmp_less(result, size))
         return send({gather_pieces(pieces, std::max<ssize_t>(result, 0))});
       pieces = pieces.subspan(count);
@@ -240,8 +244,8 @@ class UringSocket final : public Socket, public NonblockingSender, public Borrow
   }
 
   size_t send_without_blocking(ByteSpan bytes) override {
-    return std::max<ssize_t>(0, ::send(descriptor_->get_number(), bytes.data(), bytes.size(),
-                                       MSG_DONTWAIT | MSG_NOSIGNAL));
+    return count_sent_bytes(
+        ::send(descriptor_->get_number(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL));
   }
 
   void shutdown() override { ::shutdown(descriptor_->get_number(), SHUT_RDWR); }
@@ -260,6 +264,13 @@ class UringSocket final : public Socket, public NonblockingSender, public Borrow
   const SharedDescriptor& get_descriptor() const { return descriptor_; }
 
  private:
+  // Returns the size that a send with this result has transferred.
+  size_t count_sent_bytes(ssize_t result) {
+    const size_t size = std::max<ssize_t>(result, 0);
+    process_traffic.sent_bytes += size;
+    return size;
+  }
+
   Status make_send_error(int error_number) const {
     return make_socket_error("send to", peer_address_,
                              resolve_socket_error(*descriptor_, error_number));

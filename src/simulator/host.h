@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "runtime/network_traffic.h"
 #include "simulator/simulated_disk.h"
 #include "simulator/simulated_runtime.h"
 
@@ -21,6 +22,7 @@ class Host {
   // Also the host part of its network addresses.
   const std::string& get_name() const { return name_; }
   SimulatedDisk& get_disk() { return disk_; }
+  NetworkTraffic& get_traffic() { return traffic_; }
 
   // Adds an event loop to the process. This powers the host on.
   SimulatedRuntime& add_runtime();
@@ -65,6 +67,7 @@ class Host {
   Simulator& simulator_;
   std::string name_;
   SimulatedDisk disk_;
+  NetworkTraffic traffic_;
   bool is_paused_ = false;
   bool is_powered_ = true;
   Duration boot_time_;

@@ -141,6 +141,27 @@ void SimulatedNetwork::retry_blocked_traffic() {
   }
 }
 
+std::vector<SimulatedBandwidth*> SimulatedNetwork::list_links(const Host& source,
+                                                              const Host& destination) {
+  std::vector<SimulatedBandwidth*> links;
+  if (&source == &destination) return links;
+  if (outgoing_links_.contains(&source)) links.push_back(&outgoing_links_.at(&source));
+  if (incoming_links_.contains(&destination)) links.push_back(&incoming_links_.at(&destination));
+  return links;
+}
+
+Duration SimulatedNetwork::enqueue_on_links(const Host& source, const Host& destination,
+                                            size_t size) {
+  const Duration now = simulator_.get_time();
+  Duration delay{};
+  for (SimulatedBandwidth* link : list_links(source, destination)) {
+    link->busy_until =
+        std::max(link->busy_until, now) + Duration(size * std::nano::den / link->bytes_per_second);
+    delay = std::max(delay, link->busy_until - now);
+  }
+  return delay;
+}
+
 Duration SimulatedNetwork::draw_latency() {
   Random& random = simulator_.get_random();
   const bool is_lost = random.draw_bool(options_.loss_probability);

@@ -7,6 +7,7 @@
 
 #include "runtime/socket.h"
 #include "simulator/random.h"
+#include "simulator/simulated_disk.h"
 
 namespace varve::simulator {
 
@@ -86,6 +87,10 @@ class SimulatedNetwork {
   void reset_connections(LinkFilter filter);
   // Delays each packet that host sends to another by a further duration from this range.
   void set_send_delay(const Host& host, DurationRange delay) { send_delays_[&host] = delay; }
+  // Limits each direction of host's link, whose queue then holds about max_link_queue_delay.
+  void set_link_rate(const Host& host, uint64_t bytes_per_second) {
+    outgoing_links_[&host] = incoming_links_[&host] = {bytes_per_second};
+  }
 
   Task<Result<std::unique_ptr<Socket>>> connect(Host& source, std::string address);
   Result<std::unique_ptr<Listener>> listen(Host& host, const std::string& address);
@@ -97,13 +102,21 @@ class SimulatedNetwork {
   // The host name, and the port or the path of a Unix socket.
   using ListenerKey = std::pair<std::string, std::string>;
 
+  static constexpr Duration max_link_queue_delay = 20ms;
+  static constexpr size_t link_segment_size = 32 * kibibyte;
+
   Duration draw_latency();
+  // The limited links between two hosts.
+  std::vector<SimulatedBandwidth*> list_links(const Host& source, const Host& destination);
+  // Queues size bytes on those links, and returns the time until they have passed.
+  Duration enqueue_on_links(const Host& source, const Host& destination, size_t size);
 
   Simulator& simulator_;
   SimulatedNetworkOptions options_;
   BlockId next_block_id_ = 1;
   uint64_t send_count_ = 0;
   std::map<const Host*, DurationRange> send_delays_;
+  std::map<const Host*, SimulatedBandwidth> outgoing_links_, incoming_links_;
   int next_ephemeral_port_ = 32768;
   std::map<BlockId, std::vector<LinkFilter>> blocks_;
   std::map<ListenerKey, SimulatedListener*> listeners_;

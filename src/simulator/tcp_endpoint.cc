@@ -121,6 +121,7 @@ size_t TcpEndpoint::consume_bytes(MutableByteSpan destination) {
     if (bytes.empty()) receive_buffer_.pop_front();
   }
   unread_size_ -= size;
+  host_.get_traffic().received_bytes += size;
   if (const auto peer = peer_.lock()) peer->is_writable_.notify_all();
   return size;
 }
@@ -144,9 +145,17 @@ Task<Status> TcpEndpoint::send(std::shared_ptr<TcpEndpoint> self, BufferChain ch
       co_await self->is_writable_.wait();
       continue;
     }
-    const size_t size = std::min(bytes.size(), options.buffer_size - unread_size);
+    size_t size = std::min(bytes.size(), options.buffer_size - unread_size);
+    SimulatedNetwork& network = self->network_;
+    if (!network.list_links(self->host_, self->peer_host_).empty())
+      size = std::min(size, SimulatedNetwork::link_segment_size);
     self->transmit(PacketKind::data, bytes.slice(0, size));
     bytes = bytes.slice(size);
+    // As under congestion control, further bytes wait at their sender while a link's queue is full.
+    const Duration excess_delay = network.enqueue_on_links(self->host_, self->peer_host_, 0) -
+                                  SimulatedNetwork::max_link_queue_delay;
+    if (excess_delay > Duration{} && size == SimulatedNetwork::link_segment_size)
+      co_await sleep_for(excess_delay);
   }
   co_await Scheduler::get_current().wait_for_next_iteration();
   co_return Status();
@@ -165,7 +174,8 @@ void TcpEndpoint::transmit(PacketKind kind, Buffer bytes) {
   std::shared_ptr<TcpEndpoint> peer = peer_.lock();
   if (peer == nullptr) return;
   const Duration now = network_.simulator_.get_time();
-  Duration arrival_time = now + network_.draw_latency();
+  Duration arrival_time =
+      now + network_.draw_latency() + network_.enqueue_on_links(host_, peer_host_, bytes.size());
   if (&peer->host_ != &host_ && kind == PacketKind::data) ++network_.send_count_;
   if (&peer->host_ != &host_ && network_.send_delays_.contains(&host_)) {
     arrival_time +=
@@ -176,6 +186,7 @@ void TcpEndpoint::transmit(PacketKind kind, Buffer bytes) {
   }
   peer->unread_size_ += bytes.size();
   sent_size_ += bytes.size();
+  host_.get_traffic().sent_bytes += bytes.size();
   peer->incoming_packets_.push_back({kind, std::move(bytes), arrival_time});
   network_.simulator_.schedule_after(arrival_time - now, [peer] { peer->deliver_packets(); });
 }

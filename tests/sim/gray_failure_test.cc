@@ -18,16 +18,20 @@ class GrayFailureTest : public testing::Test {
  protected:
   void SetUp() override {
     cluster_.run_for(5s);
-    admin::Change change;
-    admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
-    disk.set_name("a");
-    disk.set_size_bytes(mebibyte);
-    ASSERT_OK(cluster_.run(cluster_.apply_change(change)));
+    create_disk("a");
     cluster_.get_driver().spawn(write_periodically());
     cluster_.run_for(3s);
     ASSERT_OK(cluster_.run(cluster_.check_health()));
     owner_id_ = find_owner_id();
     ASSERT_NE(owner_id_, 0);
+  }
+
+  void create_disk(const std::string& name) {
+    admin::Change change;
+    admin::NewDisk& disk = *change.mutable_create_disks()->add_disks();
+    disk.set_name(name);
+    disk.set_size_bytes(mebibyte);
+    ASSERT_OK(cluster_.run(cluster_.apply_change(change)));
   }
 
   Task<> write_periodically() {
@@ -40,6 +44,44 @@ class GrayFailureTest : public testing::Test {
       max_latency_ = std::max(max_latency_, cluster_.get_time() - write_start_time_);
       co_await sleep_for(20ms);
     }
+  }
+
+  Task<> write_random_bytes(Duration think_time) {
+    const auto client = co_await nbd::NbdClient::connect(cluster_.get_driver(),
+                                                         cluster_.draw_nbd_address(true), "busy");
+    VARVE_CHECK(client.ok(), "{}", client.status());
+    const auto write_repeatedly = [&]() -> Task<> {
+      while (true) {
+        const Buffer bytes = Buffer::allocate(64 * kibibyte);
+        std::ranges::generate(bytes.get_span(),
+                              [&] { return std::byte(cluster_.get_random().draw_word()); });
+        EXPECT_OK(co_await (*client)->write(0, bytes));
+        co_await sleep_for(think_time);
+      }
+    };
+    TaskGroup writers;
+    for (int index = 0; index < 4; ++index) writers.spawn(write_repeatedly());
+    co_await writers.wait_until_empty();
+  }
+
+  // The gateway puts this disk on the node of its first.
+  void start_busy_writers(Duration think_time) {
+    create_disk("busy");
+    cluster_.get_driver().spawn(write_random_bytes(think_time));
+  }
+
+  // Counts the nodes that the status begins to report as slow.
+  int count_evacuations(Duration period) {
+    int count = 0;
+    for (const Duration end_time = cluster_.get_time() + period; cluster_.get_time() < end_time;) {
+      cluster_.run_for(200ms);
+      const admin::ClusterStatus status = get_status();
+      const int slow_count = std::ranges::count_if(
+          status.wait_reasons(), testing::Matches(HasSubstr("its process or network is slow")));
+      count += std::max(0, slow_count - slow_node_count_);
+      slow_node_count_ = slow_count;
+    }
+    return count;
   }
 
   // Includes a write that is still pending.
@@ -82,6 +124,7 @@ class GrayFailureTest : public testing::Test {
   Duration write_start_time_{};
   Duration max_latency_{};
   uint32_t owner_id_ = 0;
+  int slow_node_count_ = 0;
   NodeCluster cluster_{/*seed=*/1, /*node_count=*/5};
 };
 
@@ -182,6 +225,43 @@ TEST_P(PausedOwnerTest, DiskLeavesAnOwnerThatRunsATenthOfTheTime) {
 }
 
 INSTANTIATE_TEST_SUITE_P(PeriodsInMilliseconds, PausedOwnerTest, testing::Values(100, 200, 400));
+
+TEST_F(GrayFailureTest, NodeWhoseClientsFillItsLinkKeepsItsDisks) {
+  for (size_t index = 0; index < 5; ++index)
+    cluster_.get_network().set_link_rate(cluster_.get_host(index), 12'500'000);
+  start_busy_writers(/*think_time=*/0ms);
+  EXPECT_EQ(count_evacuations(12s), 0);
+}
+
+TEST_F(GrayFailureTest, BusyDiskLeavesAnOwnerWithASlowNetwork) {
+  start_busy_writers(/*think_time=*/20ms);
+  cluster_.run_for(2s);
+  cluster_.get_network().set_send_delay(get_owner(), {20ms, 60ms});
+  cluster_.run_for(3s);
+  expect_owner_is_reported(": its process or network is slow");
+  EXPECT_NE(find_owner_id(), owner_id_);
+}
+
+TEST_F(GrayFailureTest, RecurringShortDelaysCauseOneEvacuationAndHideNoSlowNode) {
+  const auto delay_owner = [&](simulator::DurationRange delay) {
+    owner_id_ = find_owner_id();
+    cluster_.get_network().set_send_delay(get_owner(), delay);
+  };
+  int evacuation_count = 0;
+  for (int episode_index = 0; episode_index < 6; ++episode_index) {
+    delay_owner({15ms, 20ms});
+    evacuation_count += count_evacuations(1800ms);
+    cluster_.get_network().set_send_delay(get_owner(), {1us, 1us});
+    evacuation_count += count_evacuations(9s);
+  }
+  EXPECT_LE(evacuation_count, 1);
+  delay_owner({80ms, 100ms});
+  EXPECT_EQ(count_evacuations(3s), 1);
+  cluster_.get_network().set_send_delay(get_owner(), {1us, 1us});
+  cluster_.run_for(9s);
+  delay_owner({15ms, 20ms});
+  EXPECT_EQ(count_evacuations(9s), 1);
+}
 
 TEST_F(GrayFailureTest, NoNodeIsBlamedIfAllAreSlow) {
   for (size_t index = 0; index < 5; ++index) {

@@ -149,6 +149,7 @@ void NodeCluster::start_node_if_stopped(simulator::Host& host) {
     environment.collection_runtime = &host.add_runtime();
     environment.store_connection_runtimes = {&host.add_runtime(), &host.add_runtime()};
   }
+  environment.traffic = &host.get_traffic();
   environment.log_runtime = environment.server_runtimes.front();
   if (configure_node_) configure_node_(host, options, environment);
   auto& node =

@@ -339,10 +339,12 @@ Task<Result<std::shared_ptr<const DiskAcquirer::FencedOwner>>> DiskAcquirer::loa
     VARVE_CO_ASSIGN_OR_RETURN(owner->log, co_await log::RecoveredStream::open_held_batches(
                                               context_, source.stream_id, source.first_batch,
                                               source.last_batch, context_.options.stream));
+    owner->log->share_read_window(read_window_);
     co_return owner;
   }
   VARVE_CO_ASSIGN_OR_RETURN(owner->log, co_await log::RecoveredStream::recover(
                                             context_, source.stream_id, context_.options.stream));
+  owner->log->share_read_window(read_window_);
   VARVE_CO_ASSIGN_OR_RETURN(owner->table,
                             co_await StreamTable::load(context_.store, owner->log->get_root()));
   co_return owner;

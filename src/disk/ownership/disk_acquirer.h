@@ -83,6 +83,7 @@ class DiskAcquirer {
   std::map<DiskId, std::shared_ptr<Prefetch>> prefetches_;
   std::map<EntrySource, Recovery> recoveries_;
   std::map<StreamId, FailedRecovery> failures_;
+  std::shared_ptr<log::PayloadReadWindow> read_window_ = std::make_shared<log::PayloadReadWindow>();
   TaskGroup tasks_;
 };
 

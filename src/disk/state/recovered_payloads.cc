@@ -42,11 +42,39 @@ Task<Status> RecoveredPayloads::load_payloads_through(UnfoldedEntries& entries,
                                                       SequenceNumber last_sequence) {
   last_sequence = std::min(last_sequence, last_sequence_);
   folding_sequence_ = std::max(folding_sequence_, last_sequence);
-  std::vector<SequenceNumber> sequences;
-  for (auto sequence = entries.get_folded_sequence(); sequence < last_sequence;) {
-    sequences.push_back(sequence = get_next(sequence));
+  Status status;
+  const auto load_slice = [&](std::vector<SequenceNumber> sequences) -> Task<> {
+    status.Update(co_await load_payloads(entries, std::move(sequences)));
+  };
+  TaskGroup loads;
+  // A payload is requested only in its turn, so a client's read never shares a fetch that waits.
+  for (SequenceNumber sequence{}; status.ok();) {
+    sequence = get_next(std::max(sequence, entries.get_folded_sequence()));
+    if (sequence > last_sequence) break;
+    const Source* source = find_source(sequence);
+    if (source == nullptr || !lacks_payload(entries, sequence)) continue;
+    const std::shared_ptr<log::RecoveredStream> stream = source->stream;
+    const uint64_t max_size = co_await stream->get_read_window().wait_for_capacity();
+    std::vector<SequenceNumber> sequences;
+    for (uint64_t size = 0; size < max_size && sequence <= last_sequence;
+         sequence = get_next(sequence)) {
+      source = find_source(sequence);
+      if (source == nullptr || source->stream != stream) break;
+      sequences.push_back(sequence);
+      if (lacks_payload(entries, sequence)) size += source->get_location(sequence).size;
+    }
+    if (sequences.empty()) continue;
+    sequence = sequences.back();
+    loads.spawn(load_slice(std::move(sequences)));
   }
-  return load_payloads(entries, std::move(sequences));
+  if (status.ok()) co_await loads.wait_until_empty();
+  co_return status;
+}
+
+const RecoveredPayloads::Source* RecoveredPayloads::find_source(SequenceNumber sequence) const {
+  const auto source = std::ranges::find_if(
+      sources_, [&](const Source& candidate) { return candidate.contains(sequence); });
+  return source == sources_.end() ? nullptr : &*source;
 }
 
 // A fold may reset this object while the task is suspended, which cancels the fetches.
@@ -60,8 +88,7 @@ Task<Status> RecoveredPayloads::load_payloads(UnfoldedEntries& entries,
     std::vector<SequenceNumber> missing_sequences;
     std::vector<SequenceNumber> unrequested_sequences;
     for (const SequenceNumber sequence : sequences) {
-      const uint64_t index = get_value(sequence) - get_value(source.first_sequence);
-      if (index >= source.locations.size() || !lacks_payload(entries, sequence)) continue;
+      if (!source.contains(sequence) || !lacks_payload(entries, sequence)) continue;
       missing_sequences.push_back(sequence);
       if (!fetches_->results.contains(sequence)) unrequested_sequences.push_back(sequence);
     }
@@ -89,7 +116,7 @@ Task<> RecoveredPayloads::fetch_payloads(UnfoldedEntries& entries, const Source&
   std::vector<log::PayloadLocation> locations;
   locations.reserve(sequences.size());
   for (const SequenceNumber sequence : sequences)
-    locations.push_back(source.locations[get_value(sequence) - get_value(source.first_sequence)]);
+    locations.push_back(source.get_location(sequence));
   const std::shared_ptr<log::RecoveredStream> stream = source.stream;
   Result<std::vector<Buffer>> payloads = co_await stream->read_payloads(std::move(locations));
   status = payloads.status();

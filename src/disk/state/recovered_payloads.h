@@ -43,12 +43,19 @@ class RecoveredPayloads {
                                [](const Source& source) { return !source.stream->is_handover(); });
   }
 
-  // For a fold. No ReadHold drops these payloads.
+  // For a fold, within the stream's PayloadReadWindow. No ReadHold drops these payloads.
   Task<Status> load_payloads_through(UnfoldedEntries& entries, SequenceNumber last_sequence);
 
  private:
   // The consecutive entries that one stream holds.
   struct Source {
+    bool contains(SequenceNumber sequence) const {
+      return get_value(sequence) - get_value(first_sequence) < locations.size();
+    }
+    const log::PayloadLocation& get_location(SequenceNumber sequence) const {
+      return locations[get_value(sequence) - get_value(first_sequence)];
+    }
+
     std::shared_ptr<log::RecoveredStream> stream;
     SequenceNumber first_sequence{};
     std::vector<log::PayloadLocation> locations;
@@ -59,6 +66,7 @@ class RecoveredPayloads {
     TaskGroup tasks;
   };
 
+  const Source* find_source(SequenceNumber sequence) const;
   // Fills in the payloads of those of sequences that are still in entries and lack one.
   Task<Status> load_payloads(UnfoldedEntries& entries, std::vector<SequenceNumber> sequences);
   Task<> fetch_payloads(UnfoldedEntries& entries, const Source& source,
