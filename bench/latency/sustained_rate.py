@@ -33,7 +33,10 @@ GATEWAY_COUNT = 4
 INTERVAL_SECONDS = 2
 DEVICE_SIZE = 16 << 30
 SECTOR_SIZE = 512
-QUIET_OPTIONS = "--disks 13 --disk-size 16M --rate 130 --request-size 4K --read-percent 20"
+# The loads beside the main one.
+PROBE_OPTIONS = {
+    "quiet": "--disks 13 --disk-size 16M --rate 130 --request-size 4K --read-percent 20",
+    "large": "--disks 4 --disk-size 16M --rate 4 --request-size 1M --read-percent 0"}
 PHASE_NAMES = ("idle", "waiting", "expiring", "marking", "sweeping")
 COMPLETED_CYCLES = 'varve_gc_cycles_total{result="ok"}'
 COPIED_BYTES = "varve_store_stripe_copied_bytes_total"
@@ -90,14 +93,15 @@ def take_sample(cluster: Cluster, pids: list[int]) -> Metrics:
     return dict(sample)
 
 
-def summarize_periods(periods: list[Period], report: Any, quiet_report: Any) -> Metrics:
+def summarize_periods(periods: list[Period], reports: dict[str, Any]) -> Metrics:
     def sum_increases(name: str) -> float:
         return sum(period.get_increase(name) for period in periods)
 
     def compute_ratio(name: str, divisor: float) -> float:
         return sum_increases(name) / divisor if divisor else 0
 
-    def compute_latency(load_report: Any, kind: str, field: str) -> float:
+    def compute_latency(load_name: str, kind: str, field: str) -> float:
+        load_report = reports[load_name]
         indexes = (int((period.last["time"] - load_report["start_unix_seconds"])
                        / INTERVAL_SECONDS - 0.5) for period in periods)
         traffic = [load_report["intervals"][index][kind] for index in indexes
@@ -106,17 +110,18 @@ def summarize_periods(periods: list[Period], report: Any, quiet_report: Any) -> 
 
     seconds, write_count = sum_increases("time"), sum_increases("varve_writes_total")
     request_count = write_count + sum_increases("varve_reads_total")
-    writes, quiet_writes = report["writes"], quiet_report["writes"]
-    client_bytes = write_count * writes["bytes_per_second"] / (writes["per_second"]
-                                                               + quiet_writes["per_second"])
+    writes = [report["writes"] for report in reports.values()]
+    client_bytes = (write_count * sum(traffic["bytes_per_second"] for traffic in writes)
+                    / sum(traffic["per_second"] for traffic in writes))
     return {
         "requests/s": request_count / seconds,
         "writes/s": write_count / seconds,
-        "write_p50": compute_latency(report, "writes", "p50_ms"),
-        "write_p99": compute_latency(report, "writes", "p99_ms"),
-        "read_p99": compute_latency(report, "reads", "p99_ms"),
-        "quiet_p50": compute_latency(quiet_report, "writes", "p50_ms"),
-        "quiet_p99": compute_latency(quiet_report, "writes", "p99_ms"),
+        "write_p50": compute_latency("main", "writes", "p50_ms"),
+        "write_p99": compute_latency("main", "writes", "p99_ms"),
+        "read_p99": compute_latency("main", "reads", "p99_ms"),
+        "quiet_p50": compute_latency("quiet", "writes", "p50_ms"),
+        "quiet_p99": compute_latency("quiet", "writes", "p99_ms"),
+        "large_p50": compute_latency("large", "writes", "p50_ms"),
         "fold_ms": 1e3 * compute_ratio("varve_fold_duration_seconds_sum",
                                        sum_increases("varve_fold_duration_seconds_count")),
         "backlog_MB": fmean(period.last["unfolded_bytes"] for period in periods) / 1e6,
@@ -138,8 +143,9 @@ def print_table(rows: dict[str, Metrics]) -> None:
                                for name, value in row.items()))
 
 
-def run_loads(cluster: Cluster, arguments: argparse.Namespace) -> tuple[list[Metrics], Any, Any]:
-    """Returns the samples, and the reports of the main load and of the quiet disks."""
+def run_loads(cluster: Cluster,
+              arguments: argparse.Namespace) -> tuple[list[Metrics], dict[str, Any]]:
+    """Returns the samples, and the reports by the name of their load."""
     with ExitStack() as stack:
         status = cluster.get_status()
         log_file = stack.enter_context((cluster.directory / "logs/gateways.log").open("wb"))
@@ -156,19 +162,21 @@ def run_loads(cluster: Cluster, arguments: argparse.Namespace) -> tuple[list[Met
             "--workload", "production", "--disks", arguments.disks, "--disk-size", "100G",
             "--fill-size", "8M", "--overwrite-percent", 100, "--read-percent", 30,
             "--queue-depth", 128, "--rate", arguments.rate, "--threads", 2,
+            "--seed", arguments.seed,
             "--connect", ",".join(map(str, sockets)))
         # The fill does not read.
         while not wait([load], 0.5).done and not any(
                 cluster.read_counter("varve_reads_total", status)):
             pass
-        quiet_load = start_load(*QUIET_OPTIONS.split(), "--threads", 1,
-                                "--connect", cluster.gateway_path)
+        loads = {"main": load} | {
+            name: start_load(*options.split(), "--threads", 1, "--connect", cluster.gateway_path)
+            for name, options in PROBE_OPTIONS.items()}
         samples = [take_sample(cluster, pids)]
         for offset in range(INTERVAL_SECONDS, arguments.seconds, INTERVAL_SECONDS):
             if wait([load], samples[0]["time"] + offset - time.time()).done:
                 break
             samples.append(take_sample(cluster, pids))
-        return samples, load.result(), quiet_load.result()
+        return samples, {name: future.result() for name, future in loads.items()}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -181,6 +189,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--flush-ms", type=float, default=6, help="of each device")
     parser.add_argument("--retention-seconds", type=int, default=15)
     parser.add_argument("--seconds", type=int, default=80)
+    parser.add_argument("--seed", type=int, default=1, help="of the main load")
     parser.add_argument("--log-directory", type=Path, help="receives the cluster's logs")
     parser.set_defaults(tls=True)
     arguments = parser.parse_args()
@@ -195,13 +204,13 @@ def main() -> None:
                         "--nodes", arguments.nodes, "--threads", 1, "--cache-size", "32MiB",
                         prepare_cluster=partial(prepare_nodes, arguments)) as cluster:
         try:
-            samples, report, quiet_report = run_loads(cluster, arguments)
+            samples, reports = run_loads(cluster, arguments)
         finally:
             if arguments.log_directory:
                 shutil.copytree(cluster.directory / "logs", arguments.log_directory,
                                 dirs_exist_ok=True)
     periods = [Period(*pair) for pair in pairwise(samples)]
-    summarize = partial(summarize_periods, report=report, quiet_report=quiet_report)
+    summarize = partial(summarize_periods, reports=reports)
     print_table({f"{period.last['time'] - samples[0]['time']:3.0f} {period.get_phase()}":
                  summarize([period]) for period in periods})
     groups = {"between": [period for period in periods if period.get_phase() in PHASE_NAMES[:-1]],
@@ -211,10 +220,11 @@ def main() -> None:
                for name, group in groups.items() if group}
     print()
     print_table(summary)
-    print(*(f"{name}={report[name]:.0f}" for name in ("longest_stall_ms", "unsent_requests")),
-          f"quiet_p99_ms={quiet_report['writes']['p99_ms']:.0f}",
-          f"quiet_max_ms={quiet_report['writes']['max_ms']:.0f}",
-          f"cycles={samples[-1].get(COMPLETED_CYCLES, 0):.0f}")
+    print(f"completed cycles: {samples[-1].get(COMPLETED_CYCLES, 0):.0f}")
+    for name, report in reports.items():
+        print(f"{name} load:",
+              *(f"write_{key}={report['writes'][key]:.0f}" for key in ("p50_ms", "p99_ms")),
+              *(f"{key}={report[key]:.0f}" for key in ("longest_stall_ms", "unsent_requests")))
     if arguments.output:
         arguments.output.write_text(json.dumps(
-            {"summary": summary, "samples": samples, "report": report, "quiet": quiet_report}))
+            {"summary": summary, "samples": samples, "reports": reports}))

@@ -8,48 +8,41 @@ Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64
   if (!is_contended(priority)) co_return Permit();
   const absl::Cleanup wake_other_classes = [this] { has_changed_.notify_all(); };
   const Semaphore::Permit position = co_await queue_.enter_queue(priority);
-  queue_.raise_virtual_time(priority, get_client_virtual_time());
+  queue_.raise_virtual_time(priority, virtual_time_);
   // Another class may be waiting because this one was earlier until now.
   has_changed_.notify_all();
+  const uint64_t cost = std::max(byte_count, window_ / max_read_count);
   while (true) {
-    const Duration pause = queue_.get_virtual_time(priority) - pause_virtual_time_;
-    const MonotonicTime start_time = queue_.is_next(priority)
-                                         ? pause_start_time_ + std::max(pause, Duration{})
-                                         : MonotonicTime::max();
-    if (loop_.get_monotonic_time() >= start_time) break;
-    co_await has_changed_.wait_until(start_time);
+    const MonotonicTime stall_time = release_stalled_reads();
+    const bool has_space =
+        in_flight_cost_ == 0 || in_flight_cost_ + cost <= window_ * device_count_;
+    if (has_space && queue_.is_next(priority)) break;
+    co_await has_changed_.wait_until(stall_time);
   }
-  pause_virtual_time_ = get_client_virtual_time();
-  const MonotonicTime now = loop_.get_monotonic_time();
-  pause_start_time_ = now + max_step_duration;
-  co_return Permit(this, {priority, now, byte_count});
+  virtual_time_ = queue_.get_virtual_time(priority);
+  queue_.charge_duration(priority, Duration(cost));
+  in_flight_cost_ += cost;
+  co_return Permit(this, {reads_.insert(reads_.end(), {loop_.get_monotonic_time(), cost})});
 }
 
-Duration DeviceScheduler::compute_charge(const StepFinisher& step, Duration duration) const {
-  if (step.byte_count == 0) return duration;
-  const Duration max_pause =
-      Duration(Duration(1s).count() * step.byte_count / options_.min_repair_bytes_per_second) -
-      duration;
-  const auto get_weight = [](Priority priority) {
-    return int64_t{priority_weights[static_cast<size_t>(priority)]};
-  };
-  const int64_t weight = get_weight(step.priority);
-  return std::clamp(max_pause * weight / get_weight(Priority::client),
-                    duration * weight / (get_weight(Priority::repair) * max_repair_boost),
-                    duration);
+MonotonicTime DeviceScheduler::release_stalled_reads() {
+  for (Read& read : reads_) {
+    const MonotonicTime stall_time = read.start_time + stall_timeout;
+    if (stall_time > loop_.get_monotonic_time()) return stall_time;
+    in_flight_cost_ -= std::exchange(read.cost, 0);
+  }
+  return MonotonicTime::max();
 }
 
-void DeviceScheduler::finish_step(const StepFinisher& step) {
-  const Duration duration =
-      std::min(loop_.get_monotonic_time() - step.start_time, max_step_duration);
-  queue_.charge_duration(step.priority, compute_charge(step, duration));
-  // After max_step_duration, another step may have begun.
-  if (duration < max_step_duration) pause_start_time_ = step.start_time + duration;
+// A whole window of late reads halves the window, and one of timely reads adds half.
+void DeviceScheduler::finish_read(std::list<Read>::iterator read) {
+  const uint64_t change = std::min(read->cost / device_count_, window_) / 2;
+  const bool is_late = loop_.get_monotonic_time() - read->start_time > target_latency;
+  window_ =
+      std::clamp(is_late ? window_ - change : window_ + change, get_min_window(), get_max_window());
+  in_flight_cost_ -= read->cost;
+  reads_.erase(read);
   has_changed_.notify_all();
-}
-
-Duration DeviceScheduler::get_client_virtual_time() const {
-  return pause_virtual_time_ + std::max(loop_.get_monotonic_time() - pause_start_time_, Duration{});
 }
 
 void DeviceScheduler::record_request(Priority priority) {

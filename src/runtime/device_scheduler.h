@@ -1,53 +1,44 @@
 #pragma once
 
-#include <functional>
+#include <list>
 #include <memory>
 
+#include "runtime/device_scheduler_options.h"
 #include "runtime/share_queue.h"
 
 namespace varve {
 
-struct DeviceSchedulerOptions {
-  // Lower classes yield for this long after a request of a client or of a fold.
-  Duration contention_period = 2s;
-  // Bounds one step of a class that yields. A positive multiple of 4096.
-  uint64_t step_size = 512 * kibibyte;
-  // Repair gets more than its share, up to max_repair_boost times, while its reads and writes
-  // together are slower than this. A share of time alone would let a slow device prolong the risk
-  // of a loss.
-  uint64_t min_repair_bytes_per_second = 300'000'000;
-  // The time of the last client I/O that another event loop, that of the log, sent to the device.
-  std::function<MonotonicTime()> get_last_append_time = [] { return MonotonicTime::min(); };
-};
-
-// Divides the time of a device among the priority classes. Client I/O never waits here. While it
-// contends, the other classes take one short step at a time, are charged its measured duration, and
-// leave the client's share idle. So a client request queues behind one step at most, and each class
-// gets at least its weight's part of the sum of all weights. Thread: one event loop.
+// Keeps the queue of a device short, but never leaves the device idle. Client I/O does not wait
+// here. While it contends, the reads of the other classes share a window of bytes in flight, by
+// their weights. The window shrinks while most reads exceed target_latency, whoever causes that.
+// Writes need no permit, since their one writer sends one step at a time. So a client's request
+// queues behind one window and one step at most. Thread: one event loop.
 class DeviceScheduler {
-  struct StepFinisher {
-    void operator()(DeviceScheduler* scheduler) const { scheduler->finish_step(*this); }
-
-    Priority priority;
+  struct Read {
     MonotonicTime start_time;
-    uint64_t byte_count;
+    uint64_t cost;  // Zero once the read has stalled.
+  };
+  struct ReadFinisher {
+    void operator()(DeviceScheduler* scheduler) const { scheduler->finish_read(read); }
+
+    std::list<Read>::iterator read;
   };
 
  public:
-  // Ends the step when it is destroyed, which must precede the destruction of the scheduler.
-  using Permit = std::unique_ptr<DeviceScheduler, StepFinisher>;
+  // Ends the read when it is destroyed, which must precede the destruction of the scheduler.
+  using Permit = std::unique_ptr<DeviceScheduler, ReadFinisher>;
 
-  // A longer step stops excluding others, and is charged only this much. So a stall of the device
-  // or of the process is not multiplied.
-  static constexpr Duration max_step_duration = 25ms;
-  static constexpr int max_repair_boost = 8;
+  static constexpr Duration target_latency = 4ms;
+  // A longer read leaves the window, so that a stalled device does not stop the reads of others.
+  static constexpr Duration stall_timeout = 250ms;
+  // Per device. A smaller read costs this fraction of the window.
+  static constexpr uint64_t max_read_count = 24;
 
-  DeviceScheduler(Scheduler& loop, DeviceSchedulerOptions options)
-      : loop_(loop), options_(std::move(options)) {}
+  DeviceScheduler(Scheduler& loop, DeviceSchedulerOptions options, size_t device_count = 1)
+      : loop_(loop), options_(std::move(options)), device_count_(device_count) {}
 
-  // Hold the result during local I/O of at most get_step_size bytes. byte_count is zero unless
-  // repair waits for the step, which then has its minimum rate, whatever the priority.
-  Task<Permit> acquire(Priority priority, uint64_t byte_count = 0);
+  // Hold the result during one read of byte_count bytes.
+  Task<Permit> acquire(Priority priority, uint64_t byte_count);
   uint64_t get_step_size(Priority priority, uint64_t uncontended_size) const {
     return is_contended(priority) ? std::min(uncontended_size, options_.step_size)
                                   : uncontended_size;
@@ -62,20 +53,23 @@ class DeviceScheduler {
   bool is_contended(Priority priority) const;
 
  private:
-  Duration get_client_virtual_time() const;
-  Duration compute_charge(const StepFinisher& step, Duration duration) const;
-  void finish_step(const StepFinisher& step);
+  uint64_t get_min_window() const { return options_.step_size / 2; }
+  uint64_t get_max_window() const { return options_.step_size * 2; }
+  // Returns when the next read in the window would stall.
+  MonotonicTime release_stalled_reads();
+  void finish_read(std::list<Read>::iterator read);
 
   Scheduler& loop_;
   DeviceSchedulerOptions options_;
+  size_t device_count_;
   MonotonicTime last_client_time_ = MonotonicTime::min();
   MonotonicTime last_fold_time_ = MonotonicTime::min();
   bool is_compaction_urgent_ = false;
-  ShareQueue queue_;
-  // The client's virtual time advances from pause_start_time_, which is in the future during a
-  // step.
-  MonotonicTime pause_start_time_;
-  Duration pause_virtual_time_{};
+  ShareQueue queue_;                    // Counts a byte as a nanosecond.
+  Duration virtual_time_{};             // Of the read that began last.
+  uint64_t window_ = get_min_window();  // Per device.
+  std::list<Read> reads_;               // In flight, oldest first.
+  uint64_t in_flight_cost_ = 0;
   Condition has_changed_;
 };
 

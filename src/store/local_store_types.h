@@ -7,7 +7,7 @@
 
 #include "base/hash.h"
 #include "base/units.h"
-#include "runtime/device_scheduler.h"
+#include "runtime/device_scheduler_options.h"
 #include "store/partition.h"
 
 namespace varve::store {

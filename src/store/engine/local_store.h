@@ -15,6 +15,10 @@
 #include "store/pack/pack_format.h"
 #include "store/record_key.h"
 
+namespace varve {
+class DeviceScheduler;
+}  // namespace varve
+
 namespace varve::store {
 
 class SavedMarks;

@@ -40,7 +40,7 @@ struct LocalStore::Components {
   Components(LocalStoreOptions store_options, IndexOptions index_options, Runtime& runtime)
       : options(std::move(store_options)),
         files(runtime.get_file_system(), options),
-        device(runtime, options.scheduler),
+        device(runtime, options.scheduler, options.directories.size()),
         index_state(options, std::move(index_options)) {}
 
   // Runs task to its end even if the caller is cancelled.

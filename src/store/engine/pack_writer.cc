@@ -4,7 +4,6 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
-#include "runtime/combinators.h"
 
 namespace varve::store {
 
@@ -56,10 +55,7 @@ void PackWriter::relocate(const EncodedObject& object, const Location& source, P
 }
 
 void PackWriter::join_commit(Commit& commit, Priority priority, CommitSet& commits) {
-  if (priority < commit.priority || queued_bytes_ >= options_.max_queued_bytes / 2)
-    has_device_wait_changed_.notify_all();
   commit.priority = std::min(commit.priority, priority);
-  commit.has_repair_data |= priority == Priority::repair;
   commits.add(commit.number, commit.outcome);
   if (is_commit_due()) has_due_commit_.notify_all();
 }
@@ -68,7 +64,6 @@ Task<Status> PackWriter::rotate_pack() {
   Commit& commit = add_commit();
   commit.accepts_objects = false;
   commit.priority = Priority::client;
-  has_device_wait_changed_.notify_all();
   has_due_commit_.notify_all();
   return commit.outcome.wait_for_value();
 }
@@ -143,28 +138,12 @@ Priority PackWriter::get_write_priority() const {
   return priority == Priority::fold && is_behind ? Priority::client : priority;
 }
 
-// Each priority has a first-in, first-out queue, in which a client's object must not wait.
-Task<std::optional<DeviceScheduler::Permit>> PackWriter::acquire_device(Priority priority,
-                                                                        uint64_t byte_count) {
-  std::optional<DeviceScheduler::Permit> permit;
-  TaskGroup request;
-  request.spawn(
-      store_result(device_.acquire(priority, byte_count), permit, has_device_wait_changed_));
-  while (!permit && get_write_priority() >= priority) co_await has_device_wait_changed_.wait();
-  co_return permit;
-}
-
 Task<Status> PackWriter::write_extent(File& file, uint64_t offset, Buffer extent) {
   for (uint64_t position = 0; position < extent.size();) {
     const Priority priority = get_write_priority();
     const Buffer piece =
         extent.slice(position, std::min(device_.get_step_size(priority, options_.max_write_size),
                                         extent.size() - position));
-    // Otherwise folds and repair, which share commits, would together get only the time of folds.
-    const bool delays_repair = std::ranges::any_of(commits_, &Commit::has_repair_data);
-    const std::optional<DeviceScheduler::Permit> permit =
-        co_await acquire_device(priority, delays_repair ? piece.size() : 0);
-    if (!permit) continue;
     // The sender deletes its log once the put is acknowledged.
     const bool is_synced = position + piece.size() == extent.size() &&
                            is_rule_enforced("store.sync_before_acknowledging");

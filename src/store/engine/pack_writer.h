@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "runtime/device_scheduler.h"
 #include "store/index/index_writer.h"
 #include "store/pack/extent_builder.h"
 
@@ -80,7 +81,6 @@ class PackWriter {
     std::vector<Location> sources;  // By entry, if is_relocation.
     uint64_t byte_count = 0;
     Priority priority = Priority::scrub;  // The highest of its objects.
-    bool has_repair_data = false;
     bool is_relocation = false;
     bool accepts_objects = true;
     Future<Status> outcome;
@@ -104,9 +104,6 @@ class PackWriter {
   Task<> run_commits();
   // Returns the priority at which the first commit is written.
   Priority get_write_priority() const;
-  // Returns nullopt if the write priority has risen above priority first.
-  Task<std::optional<DeviceScheduler::Permit>> acquire_device(Priority priority,
-                                                              uint64_t byte_count);
   Task<Status> write_extent(File& file, uint64_t offset, Buffer extent);
   Task<Status> execute_commit(Commit& commit);
   ExtentHeader make_extent_header(const OpenPack& pack, ExtentKind kind) const;
@@ -138,8 +135,6 @@ class PackWriter {
   size_t last_put_count_ = 0;  // Of the last commit with puts. It sizes the next one.
   Condition has_commits_;
   Condition has_due_commit_;
-  // Notified when a commit's priority rises, the queue falls behind, or the device is acquired.
-  Condition has_device_wait_changed_;
   Condition has_capacity_;
   Condition has_new_pack_id_limit_;
   TaskGroup tasks_;

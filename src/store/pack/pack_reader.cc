@@ -4,23 +4,19 @@
 
 #include "runtime/combinators.h"
 #include "store/object_encoding.h"
-#include "store/record_key.h"
 
 namespace varve::store {
 
 namespace {
 
 constexpr size_t max_concurrent_read_count = 64;
-// A step that yields leaves some of max_reads_per_device to clients.
-constexpr size_t max_yielding_read_count = 24;
-// Bounds the number of small reads in one step.
-constexpr uint64_t min_read_cost_bytes = 2 * kibibyte;
 // Reading a gap of this size costs less than another request.
 constexpr uint64_t max_read_gap = 32 * kibibyte;
 // Repair needs every sixth record or fewer, and must not read all those between.
 constexpr uint64_t max_repair_read_gap = 4 * kibibyte;
 // Once the block layer's queue is full, a submission blocks the event loop in the kernel.
 constexpr size_t max_reads_per_device = 32;
+static_assert(DeviceScheduler::max_read_count < max_reads_per_device, "clients need some slots");
 constexpr size_t max_batch_entry_count = 1024;
 // Decompressing and hashing this many blocks takes about 100 microseconds.
 constexpr size_t hash_batch_object_count = 32;
@@ -100,7 +96,11 @@ Task<Result<Buffer>> PackReader::reread_record(File& file, Location location) {
 }
 
 Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry> entries,
-                                    Verification verification, Objects& objects) {
+                                    Verification verification, Priority priority,
+                                    Objects& objects) {
+  DeviceScheduler::Permit permit;
+  if (device_.is_contended(priority))
+    permit = co_await device_.acquire(priority, range.end - range.offset);
   std::optional<Semaphore::Permit> slot = device_slots_.try_acquire(1);
   if (!slot) slot = co_await device_slots_.acquire(1);
   std::shared_ptr<File> file = find_open_file(range.pack_id);
@@ -109,6 +109,7 @@ Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry>
   }
   Result<Buffer> bytes = Buffer();
   if (file) bytes = co_await read_with_retries(*file, range.offset, range.end - range.offset);
+  permit.reset();
   for (const size_t index : range.entry_indexes) {
     const auto& [hash, location] = entries[index];
     const uint64_t size = get_record_size(location.stored_size);
@@ -144,45 +145,17 @@ Task<Result<PackReader::Objects>> PackReader::read_objects(std::span<const Index
     }
   }
   std::ranges::sort(indexes, {}, [&](size_t index) { return entries[index].location; });
-  const uint64_t step_size = device_.get_step_size(priority, UINT64_MAX);
   const std::vector<RangeRead> ranges =
-      plan_reads(entries, indexes, std::min(options_.max_io_size, step_size),
+      plan_reads(entries, indexes,
+                 std::min(options_.max_io_size, device_.get_step_size(priority, UINT64_MAX) / 2),
                  priority == Priority::repair ? max_repair_read_gap : max_read_gap);
-  std::span<const RangeRead> rest = ranges;
-  // A walk asks for a few small pages at a time, and one step per request would allow only tens of
-  // requests per second. So its reads are bounded in number instead.
-  // So are those of fragments for repair, whose rate the node that decodes them limits.
-  const bool is_fragment_repair =
-      priority == Priority::repair && entries.size() == 1 && is_fragment_key(entries.front().hash);
-  if (priority == Priority::marking || is_fragment_repair) {
-    const auto read_in_slot = [&](size_t index) -> Task<Status> {
-      const Semaphore::Permit slot = co_await marking_read_slots_.acquire();
-      co_return co_await read_range(ranges[index], entries, verification, objects);
-    };
-    VARVE_CO_RETURN_IF_ERROR(
-        co_await for_each_concurrently(ranges.size(), max_marking_read_count, read_in_slot));
-    rest = {};
-  }
-  while (!rest.empty()) {
-    size_t count = 0;
-    uint64_t cost_bytes = 0;
-    uint64_t record_bytes = 0;
-    for (; count < rest.size() && cost_bytes <= step_size / 2; ++count) {
-      cost_bytes += std::max(rest[count].end - rest[count].offset, min_read_cost_bytes);
-      for (const size_t index : rest[count].entry_indexes) {
-        record_bytes += get_record_size(entries[index].location.stored_size);
-      }
-    }
-    const DeviceScheduler::Permit permit =
-        co_await device_.acquire(priority, priority == Priority::repair ? record_bytes : 0);
-    const auto read_one = [&](size_t index) {
-      return read_range(rest[index], entries, verification, objects);
-    };
-    const size_t concurrency = permit ? max_yielding_read_count : max_concurrent_read_count;
-    auto reads = count == 1 ? read_one(0) : for_each_concurrently(count, concurrency, read_one);
-    VARVE_CO_RETURN_IF_ERROR(co_await reads);
-    rest = rest.subspan(count);
-  }
+  const auto read_one = [&](size_t index) {
+    return read_range(ranges[index], entries, verification, priority, objects);
+  };
+  auto reads = ranges.size() == 1
+                   ? read_one(0)
+                   : for_each_concurrently(ranges.size(), max_concurrent_read_count, read_one);
+  VARVE_CO_RETURN_IF_ERROR(co_await reads);
   if (verification == Verification::hash) co_await remove_wrong_contents(entries, objects);
   co_return objects;
 }

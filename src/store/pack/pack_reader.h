@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include "runtime/device_scheduler.h"
 #include "runtime/semaphore.h"
 #include "store/pack/index_format.h"
 #include "store/pack/pack_listing.h"
@@ -39,8 +40,6 @@ class PackReader {
   void close_file(PackId pack_id) { open_files_.erase(pack_id); }
 
  private:
-  static constexpr size_t max_marking_read_count = 8;
-
   struct OpenFile : ListHook {
     PackId pack_id{};
     std::shared_ptr<File> file;
@@ -60,7 +59,7 @@ class PackReader {
   // Returns an empty Buffer if the record is lost, and an error if its whole device is unreadable.
   Task<Result<Buffer>> reread_record(File& file, Location location);
   Task<Status> read_range(RangeRead range, std::span<const IndexEntry> entries,
-                          Verification verification, Objects& objects);
+                          Verification verification, Priority priority, Objects& objects);
   Task<> remove_wrong_contents(std::span<const IndexEntry> entries, Objects& objects);
 
   const LocalStoreOptions& options_;
@@ -70,7 +69,6 @@ class PackReader {
   Semaphore device_slots_;
   IntrusiveList<OpenFile> use_order_;
   absl::node_hash_map<PackId, OpenFile> open_files_;
-  Semaphore marking_read_slots_{max_marking_read_count};
 };
 
 // Removes and returns a prefix of entries, not empty, whose records have about max_bytes.

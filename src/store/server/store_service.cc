@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "runtime/device_scheduler.h"
 #include "store/compat/previous_release_sender.h"
 #include "store/placement/space_budget.h"
 #include "store/protocol/stripe_protocol.h"

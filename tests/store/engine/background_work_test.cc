@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "runtime/combinators.h"
+#include "runtime/device_scheduler.h"
 #include "store/local_store_harness.h"
 #include "support/status_matchers.h"
 
@@ -35,15 +36,30 @@ class BackgroundWorkTest : public testing::Test, public LocalStoreHarness {
   bool is_log_busy = false;
 };
 
-TEST_F(BackgroundWorkTest, ScrubYieldsToClientRequestsForTheBusyPeriod) {
-  const Duration idle_duration = measure_duration(store->scrub(gibibyte));
-  run(record_client_request());
-  EXPECT_GT(measure_duration(store->scrub(gibibyte)), 2 * idle_duration);
-  simulator.run_for(options.scheduler.contention_period);
-  EXPECT_LT(measure_duration(store->scrub(gibibyte)), 2 * idle_duration);
+TEST_F(BackgroundWorkTest, ClientReadPassesBackgroundReadsDuringTheBusyPeriod) {
+  constexpr uint64_t bytes_per_second = 2'000'000;
+  disk.get_options().bandwidth = std::make_shared<simulator::SimulatedBandwidth>(
+      simulator::SimulatedBandwidth{bytes_per_second});
+  const auto read = [&](ObjectNumbers numbers, Priority priority) -> Task<Status> {
+    co_return (co_await store->get(get_numbered_hashes(numbers), Verification::checksum, priority))
+        .status();
+  };
+  const auto measure_client_read = [&](Priority other_priority) {
+    spawn(read(make_number_range(0, 200), other_priority));
+    simulator.run_for(50ms);
+    const Duration duration = measure_duration(read({0}, Priority::client));
+    simulator.run_for(options.scheduler.contention_period);
+    return duration;
+  };
+  const Duration step_duration = Duration(1s) * options.scheduler.step_size / bytes_per_second;
+  for (size_t index = 1; index < priority_count; ++index) {
+    run(record_client_request());
+    EXPECT_LT(measure_client_read(static_cast<Priority>(index)), 2 * step_duration);
+    EXPECT_GT(measure_client_read(static_cast<Priority>(index)), 4 * step_duration);
+  }
 }
 
-TEST_F(BackgroundWorkTest, SmallReadsOfMarkingDoNotPauseForClients) {
+TEST_F(BackgroundWorkTest, SmallReadsDoNotPauseForClients) {
   const auto read_one_by_one = [&](Priority priority) -> Task<Status> {
     for (const Hash& hash : get_numbered_hashes(make_number_range(0, 100))) {
       std::vector<Hash> hashes{hash};
@@ -54,8 +70,10 @@ TEST_F(BackgroundWorkTest, SmallReadsOfMarkingDoNotPauseForClients) {
   };
   const Duration idle_duration = measure_duration(read_one_by_one(Priority::marking));
   is_log_busy = true;
-  EXPECT_LT(measure_duration(read_one_by_one(Priority::marking)), 2 * idle_duration);
-  EXPECT_GT(measure_duration(read_one_by_one(Priority::scrub)), 4 * idle_duration);
+  for (size_t index = 1; index < priority_count; ++index) {
+    EXPECT_LT(measure_duration(read_one_by_one(static_cast<Priority>(index))),
+              idle_duration * 5 / 4);
+  }
 }
 
 TEST_F(BackgroundWorkTest, CompactionYieldsToTheLogAndKeepsEveryObject) {

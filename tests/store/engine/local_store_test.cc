@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/device_scheduler.h"
 #include "store/local_store_harness.h"
 #include "store/object_encoding.h"
 #include "support/status_matchers.h"

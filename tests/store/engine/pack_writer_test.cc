@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "runtime/device_scheduler.h"
 #include "store/local_store_harness.h"
 #include "support/status_matchers.h"
 
@@ -72,14 +73,14 @@ TEST_F(PackWriterTest, ClientPutDoesNotWaitInTheDeviceQueueOfCompaction) {
   DeviceScheduler& device = store->get_device_scheduler();
   host.get_runtime().run_in_scope([&] { device.record_request(Priority::client); });
   const auto run_step = [](DeviceScheduler& scheduler) -> Task<Status> {
-    const DeviceScheduler::Permit permit = co_await scheduler.acquire(Priority::compaction);
+    const DeviceScheduler::Permit permit =
+        co_await scheduler.acquire(Priority::compaction, mebibyte);
     co_await sleep_for(5ms);
     co_return Status();
   };
   for (int count = 0; count < 100; ++count) spawn(run_step(device));
   spawn(store->put(get_numbered_objects({1}), ObjectClass::block, epoch, Priority::compaction));
   simulator.run_for(50ms);
-  ASSERT_OK(verify_absent({1}));
   spawn(store->put(get_numbered_objects({2}), ObjectClass::block, epoch, Priority::client));
   simulator.run_for(10ms);
   EXPECT_EQ(store->get_usage().object_count, 2);
