@@ -2,6 +2,7 @@
 
 #include "disk/catalog/catalog_index.h"
 #include "meta/transaction_runner.h"
+#include "store/compat/loss_counts.h"
 
 namespace varve::control {
 namespace {
@@ -33,7 +34,7 @@ Task<Status> fence_removed_nodes(MigrationContext context) {
 Task<Status> remove_last_loss_report(MigrationContext context) {
   const auto body = [](meta::Attempt& attempt) -> Task<Status> {
     VARVE_CO_ASSIGN_OR_RETURN(const meta::KeyValue entry,
-                              co_await attempt.read("store/last_loss_report"));
+                              co_await attempt.read(store::last_loss_report_key));
     if (entry.exists()) attempt.remove(entry.key);
     co_return Status();
   };

@@ -10,8 +10,9 @@ namespace varve::meta {
 // with every write to it. The roots of a cycle are those in etcd at exactly that revision.
 inline constexpr const char* gc_epoch_key = "gc/epoch";
 
-// A fold writes this key with a root that refers to a block that no store node has. It requests a
-// check of references, and the health is degraded until that has ended.
+// A fold writes this key with a root that refers to a block that no store node has, and the
+// controller with a suspected loss that no ledger records. It requests a check of references, and
+// the health is degraded until that has ended.
 inline constexpr const char* lost_block_key = "gc/requests/lost_block";
 
 // Read this before the source of any root that is to be published. A stale value is safe: it only

@@ -1,6 +1,8 @@
 // Rollbacks during an upgrade from the release that compared recent puts after each restart.
 
+#include "meta/gc_epoch.h"
 #include "meta/transactions.h"
+#include "store/compat/loss_counts.h"
 #include "store/placement/partition_inventory.h"
 #include "store_cluster/store_cluster.h"
 #include "support/status_matchers.h"
@@ -103,7 +105,101 @@ TEST(PreviousReleaseTest, OnlyLossesThatAreNoPrecautionAreSuspectedAsReal) {
     const StoreStatus status = cluster.read_status();
     EXPECT_NE(status.ledger.get_partition(0).suspect_version, TableVersion{});
     EXPECT_EQ(status.suspects_real_loss, is_wiped);
+    EXPECT_EQ(cluster.get_etcd().get_store().get(meta::lost_block_key).exists(), is_wiped);
   }
+}
+
+struct LedgerlessCluster : StoreCluster {
+  LedgerlessCluster()
+      : StoreCluster({.store_node_count = 3,
+                      .cluster_version = meta::ClusterVersion::v2,
+                      .confirms_empty_directories = true}) {
+    EXPECT_OK(put(create_objects(20)));
+  }
+
+  // Makes the next start of the node look like its first after the previous release.
+  Status upgrade_node(NodeId id) {
+    get_store_host(id).kill();
+    const std::string key = get_published_offset_key({id});
+    auto record = meta::parse_versioned<WriteMarkRecord>(get_etcd().get_store().get(key));
+    record->value.clear_process_id();
+    get_etcd().put(key, record->value.SerializeAsString());
+    return restart_node(id);
+  }
+
+  void expect_recorded_loss() {
+    run_for(30s);
+    EXPECT_GE(read_table().entries[0].lost_copy_count, copy_count);
+    EXPECT_TRUE(get_etcd().get_store().get(meta::lost_block_key).exists());
+  }
+
+  const std::vector<NodeId> ids = get_store_ids();
+};
+
+TEST(PreviousReleaseTest, LossThatIsPublishedDuringAnUpdateOfTheTableCounts) {
+  LedgerlessCluster cluster;
+  for (const NodeId id : cluster.ids) cluster.get_store_host(id).kill();
+  simulator::SimulatedEtcd& etcd = cluster.get_etcd();
+  etcd.set_commit_hook([](const simulator::Host& /*host*/, const meta::Transaction& transaction) {
+    return transaction.mutations.empty() || transaction.mutations[0].key != partition_table_key
+               ? simulator::CommitFault::none
+               : simulator::CommitFault::hold;
+  });
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[0]));
+  while (etcd.get_held_commit_count() == 0) cluster.run_for(10ms);
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[1]));
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[2]));
+  etcd.set_commit_hook({});
+  etcd.release_held_commits();
+  cluster.expect_recorded_loss();
+}
+
+TEST(PreviousReleaseTest, RealLossOutlastsTheUpgradeOfAnOwner) {
+  LedgerlessCluster cluster;
+  for (const NodeId id : cluster.ids) cluster.get_store_host(id).kill();
+  for (const NodeId id : cluster.ids) ASSERT_OK(cluster.wipe_and_restart_node(id));
+  cluster.run_for(60s);
+  ASSERT_OK(cluster.upgrade_node(cluster.ids[0]));
+  cluster.expect_recorded_loss();
+}
+
+TEST(PreviousReleaseTest, NodeThatIsUpgradedDuringItsRefillIsNoIntactWitness) {
+  LedgerlessCluster cluster;
+  for (const NodeId id : cluster.ids) cluster.get_store_host(id).kill();
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[0]));
+  ASSERT_OK(cluster.upgrade_node(cluster.ids[0]));
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[1]));
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[2]));
+  cluster.expect_recorded_loss();
+}
+
+TEST(PreviousReleaseTest, TwoLossesBesideAnUpgradeAreNotRecordedAsReal) {
+  LedgerlessCluster cluster;
+  for (const NodeId id : cluster.ids) cluster.get_store_host(id).kill();
+  ASSERT_OK(cluster.upgrade_node(cluster.ids[0]));
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[1]));
+  ASSERT_OK(cluster.wipe_and_restart_node(cluster.ids[2]));
+  cluster.run_for(30s);
+  EXPECT_FALSE(cluster.get_etcd().get_store().get(meta::lost_block_key).exists());
+}
+
+TEST(PreviousReleaseTest, LossesOfAStripeGroupAreRealWithoutACommonPartition) {
+  PartitionTable table{.version = TableVersion{5}};
+  table.groups.push_back({{2, 2}, {NodeId{1}, NodeId{2}, NodeId{3}, NodeId{4}}});
+  for (const NodeId id : table.groups[0].members) table.members[id] = {};
+  for (PartitionEntry& entry : table.entries) entry.owners = {NodeId{7}, NodeId{8}, NodeId{9}};
+  PartitionTable next = table;
+  next.version = get_next(table.version);
+  ClusterHoldings holdings;
+  for (uint32_t id = 1; id <= 3; ++id) {
+    EXPECT_FALSE(has_new_real_loss(table, next, holdings));
+    holdings[NodeId{id}].partitions[id] = {table.version, table.version};
+    next.entries[id].loss_version = next.version;
+    next.entries[id].lost_copy_count = 1;
+  }
+  EXPECT_TRUE(has_new_real_loss(table, next, holdings));
+  holdings[NodeId{1}].is_last_loss_precautionary = true;
+  EXPECT_FALSE(has_new_real_loss(table, next, holdings));
 }
 
 }  // namespace

@@ -3,11 +3,13 @@
 #include <spdlog/spdlog.h>
 
 #include "base/safety_rule.h"
+#include "meta/gc_epoch.h"
 #include "meta/transaction_limits.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/compat/ledger_import.h"
+#include "store/compat/loss_counts.h"
 #include "store/controller/ledger_access.h"
 #include "store/controller/table_update.h"
 #include "store/controller/vacated_members.h"
@@ -23,7 +25,7 @@ constexpr Duration update_retry_delay = 250ms;
 constexpr Duration min_update_interval = 100ms;
 constexpr Duration max_update_interval = 5s;
 // Each departure adds a comparison to the transaction that updates the table.
-constexpr size_t max_departure_count = meta::max_guarded_operation_count - 2;
+constexpr size_t max_departure_count = meta::max_guarded_operation_count - 3;
 // An unresponsive node delays an update of the table by this much.
 constexpr Duration report_timeout = 250ms;
 constexpr Duration scrub_poll_timeout = 10s;
@@ -171,15 +173,18 @@ Task<Result<StoreScrubResponse>> run_scrub_phase(meta::NodeContext context, Node
 }  // namespace
 
 Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layout) {
-  std::vector<std::string> keys{partition_table_key, ledger_key};
+  std::vector<std::string> keys{partition_table_key, ledger_key, last_loss_report_key,
+                                meta::lost_block_key};
   VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await context.meta.get_many(std::move(keys)));
   const meta::KeyValue& table_entry = entries[0];
   const meta::KeyValue& ledger_entry = entries[1];
+  const meta::Revision loss_report_revision = entries[2].revision;
+  const bool is_loss_recorded = entries[3].exists();
   VARVE_CO_ASSIGN_OR_RETURN(PartitionTable table, PartitionTable::parse(table_entry));
-  VARVE_CO_ASSIGN_OR_RETURN(
-      InventoryRecords records,
-      co_await read_inventory_records(context.meta,
-                                      std::max(table_entry.revision, ledger_entry.revision)));
+  const meta::Revision min_revision =
+      std::max({table_entry.revision, ledger_entry.revision, loss_report_revision});
+  VARVE_CO_ASSIGN_OR_RETURN(InventoryRecords records,
+                            co_await read_inventory_records(context.meta, min_revision));
   VARVE_CO_RETURN_IF_ERROR(co_await context.membership.refresh());
   std::map<NodeId, TableMember> members = select_members(context.membership, records);
 
@@ -209,11 +214,15 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
   if (ledger && members == table.members)
     blocked = co_await find_blocked_partitions(context, table, *ledger);
   const TableVersion version = table.version;
-  const PlacementUpdate update = co_await run_in_worker(
-      [layout, full_ids, blocked, table = std::move(table), ledger = std::move(ledger),
-       members = std::move(members), holdings = std::move(holdings)] {
-        return compute_placement_update(table, ledger, members, holdings, layout, full_ids,
-                                        blocked);
+  const auto [update, has_real_loss] = co_await run_in_worker(
+      [layout, full_ids, blocked, is_loss_recorded, table = std::move(table),
+       ledger = std::move(ledger), members = std::move(members), holdings = std::move(holdings)] {
+        PlacementUpdate result =
+            compute_placement_update(table, ledger, members, holdings, layout, full_ids, blocked);
+        const bool counts_losses = result.table && !ledger;
+        if (counts_losses && is_loss_recorded) preserve_total_loss_counts(table, *result.table);
+        const bool is_real = counts_losses && has_new_real_loss(table, *result.table, holdings);
+        return std::pair(std::move(result), is_real);
       });
 
   std::string ledger_value = update.ledger ? update.ledger->serialize() : "";
@@ -228,6 +237,8 @@ Task<Status> update_partition_table(meta::NodeContext context, BlockLayout layou
     transaction.put(ledger_key, ledger_entry.revision, std::move(ledger_value));
   } else {
     transaction.require_revision(ledger_key, ledger_entry.revision);
+    transaction.require_revision(last_loss_report_key, loss_report_revision);
+    if (has_real_loss) transaction.mutations.push_back({meta::lost_block_key, ""});
   }
   VARVE_CO_ASSIGN_OR_RETURN(
       const meta::CommitResult result,

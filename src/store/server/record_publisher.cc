@@ -4,6 +4,7 @@
 
 #include "meta/gc_epoch.h"
 #include "meta/transaction_runner.h"
+#include "store/compat/loss_counts.h"
 #include "store/server/stripe_repairer.h"
 
 namespace varve::store {
@@ -69,8 +70,10 @@ Task<Status> RecordPublisher::load_records(RefillGuard& refill_guard,
 
   const auto gc_epoch = static_cast<GcEpoch>(entries[meta::gc_epoch_key].revision);
   VARVE_CO_ASSIGN_OR_RETURN(
-      const StartupFinding finding,
+      StartupFinding finding,
       co_await check_store_at_startup(context_.meta, {context_.node_id}, store_, mark, gc_epoch));
+  // The store is no intact witness while it lacks what it had lost under the previous release.
+  finding.is_loss_precautionary &= !refill_guard.is_refilling();
   revisions_[mark_key_] = finding.record_revision;
   // Repair requests must carry an epoch at least as new as any that this node has marked for.
   store_.observe_epoch(gc_epoch);
@@ -128,6 +131,11 @@ meta::Transaction RecordPublisher::create_transaction(const PartitionTable& tabl
     transaction.put(inventory_key_, revisions_[inventory_key_], inventory->SerializeAsString());
     // Orders this write against the table update that declares this node lost, and dates losses.
     transaction.require_revision(partition_table_key, table.revision);
+    // The reports of a running node could be frequent enough to abort every update of the table.
+    if (!has_started_ && !inventory->losses().empty() &&
+        !context_.membership.has_version(meta::ClusterVersion::v3)) {
+      transaction.mutations.push_back({last_loss_report_key, fmt::to_string(context_.node_id)});
+    }
   }
   transaction.put(mark_key_, revisions_[mark_key_], offsets_.create_record().SerializeAsString());
   const meta::Revision full_revision = revisions_[full_key_];
