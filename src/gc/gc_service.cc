@@ -14,17 +14,6 @@ namespace varve::gc {
 
 namespace {
 
-void count_incomplete_partitions(const store::SweepResult& sweep,
-                                 const store::PartitionTable& table, NodeId node_id) {
-  prometheus::Counter& counter =
-      get_counter("varve_gc_incomplete_partitions_total",
-                  "Partitions in which a sweep found that this owner lacks a referenced object");
-  const store::PartitionSet partitions = sweep.swept_partitions & ~sweep.intact_partitions;
-  for (size_t partition = 0; partition < table.entries.size(); ++partition) {
-    if (partitions[partition] && table.entries[partition].has_owner(node_id)) counter.Increment();
-  }
-}
-
 // Whether find_live_objects asks this node first about the marks of partition.
 bool is_first_owner(const meta::NodeContext& context, const store::PartitionTable& table,
                     store::PartitionIndex partition) {
@@ -294,8 +283,6 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   response.set_has_checked_all_locators(locator_check_.epoch == epoch &&
                                         locator_check_.initial_inconclusive_count ==
                                             scrubber.get_inconclusive_check_count());
-  count_incomplete_partitions(result, *store_node_.get_stripe_node().placement.get_table(),
-                              context_.node_id);
   response.set_retained_count(result.retained_count);
   response.set_deleted_count(result.deleted_count);
   response.set_deleted_bytes(result.deleted_bytes);

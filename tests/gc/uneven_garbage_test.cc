@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "gc/gc_cluster.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {
@@ -17,7 +16,10 @@ class RefilledCluster : public GcCluster {
  public:
   static constexpr std::array refilled_ids{NodeId{2}, NodeId{3}};
 
-  explicit RefilledCluster(BlockLayout layout) : GcCluster(1, get_test_options(), layout) {
+  // scrub_interval applies to the refilled nodes.
+  explicit RefilledCluster(BlockLayout layout, Duration scrub_interval = 7 * 24h)
+      : GcCluster(1, get_test_options(), layout) {
+    get_cluster_options().node.scrub_interval = scrub_interval;
     EXPECT_OK(put(live_blocks));
     EXPECT_OK(put(create_objects(200)));
     const GcEpoch epoch = increment_gc_epoch();
@@ -51,11 +53,72 @@ TEST_P(UnevenGarbageTest, ScrubRestoresTheGarbageOfRefilledNodes) {
   EXPECT_GT(cluster.count_restored_copies(), 100);
 }
 
-TEST(WeeklyScrubTest, RestoresNoRecordThatNothingNeeds) {
-  expect_known_failure("restored_count", []() -> Status {
-    const uint64_t count = RefilledCluster(BlockLayout::replicas).count_restored_copies();
-    return count == 0 ? Status() : make_error(StatusCode::kInternal, "restored_count={}", count);
-  });
+constexpr Duration scrub_interval = 1h;
+
+// Returns once the periodic scrub of one of ids has probed the other owners.
+void wait_for_periodic_scrub(GcCluster& cluster, std::span<const NodeId> ids) {
+  const auto count_probes = [&] {
+    uint64_t count = 0;
+    const store::StoreStatus status = cluster.read_status();
+    for (const NodeId id : ids) count += status.nodes.at(id).report.probed_object_count();
+    return count;
+  };
+  for (const uint64_t initial_count = count_probes(); count_probes() == initial_count;)
+    cluster.run_for(30s);
+  cluster.run_for(30s);
+}
+
+TEST_P(UnevenGarbageTest, PeriodicScrubRestoresNoRecordThatNothingNeeds) {
+  RefilledCluster cluster(GetParam(), scrub_interval);
+  const prometheus::Counter& sent_records =
+      get_counter("varve_store_repaired_records_total",
+                  "Objects and locators sent for repair, handoff and rebalancing.");
+  const double initial_count = sent_records.Value();
+  wait_for_periodic_scrub(cluster, RefilledCluster::refilled_ids);
+  ASSERT_OK(cluster.run_cycle());
+  cluster.run_for(scrub_interval / 2);
+  EXPECT_EQ(sent_records.Value(), initial_count);
+}
+
+// The first owner has lost referenced objects unnoticed, and the second scrubs periodically.
+struct UnnoticedLossCluster : GcCluster {
+  UnnoticedLossCluster() {
+    const Hash hash = find_first_chunk(add_full_disk(50));
+    objects.push_back({.hash = hash});
+    owners = read_table().get_entry(hash).owners;
+    EXPECT_OK(run_cycle());
+    store::LocalStore& local_store = *find_store(owners[0]);
+    EXPECT_OK(
+        run(get_store_node(owners[0]).call(local_store.drop({hash}, local_store.get_epoch()))));
+  }
+
+  void run_periodic_scrub() {
+    get_cluster_options().node.scrub_interval = scrub_interval;
+    EXPECT_OK(restart_node(owners[1]));
+    wait_for_periodic_scrub(*this, std::span(&owners[1], 1));
+  }
+
+  Objects objects;
+  Owners owners;
+};
+
+TEST(PeriodicScrubTest, RestoresACopyAtOnceIfASweepHasMissedIt) {
+  UnnoticedLossCluster cluster;
+  ASSERT_OK(cluster.run_cycle());
+  ASSERT_OK(cluster.check_copy_counts(cluster.objects, 2, 2));
+  cluster.run_periodic_scrub();
+  EXPECT_OK(cluster.check_copy_counts(cluster.objects, 3, 3));
+}
+
+TEST(PeriodicScrubTest, RestoresAnotherCopyAfterTheNextSweepOrWithoutOne) {
+  for (const bool has_cycle : {true, false}) {
+    UnnoticedLossCluster cluster;
+    cluster.run_periodic_scrub();
+    ASSERT_OK(cluster.check_copy_counts(cluster.objects, 2, 2));
+    if (has_cycle) ASSERT_OK(cluster.run_cycle());
+    cluster.run_for(has_cycle ? 10s : scrub_interval / 2);
+    EXPECT_OK(cluster.check_copy_counts(cluster.objects, 3, 3)) << "has_cycle=" << has_cycle;
+  }
 }
 
 TEST_P(UnevenGarbageTest, NextSweepLeavesNothingToRestore) {

@@ -47,6 +47,10 @@ struct StoreNode::Components {
     for (const PartitionIndex partition : repairer.list_refused_partitions()) {
       report.add_refused_partitions(partition);
     }
+    for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+      if (scrubber.get_incomplete_partitions()[partition])
+        report.add_incomplete_partitions(partition);
+    }
     report.set_repaired_bytes(copier.get_sent_bytes());
     report.set_requested_object_count(service.get_requested_object_count());
     report.set_probed_object_count(copier.get_probed_object_count());

@@ -4,6 +4,7 @@
 
 #include "base/slices.h"
 #include "runtime/combinators.h"
+#include "store/controller/store_controller.h"
 
 namespace varve::store {
 
@@ -13,6 +14,7 @@ namespace {
 constexpr Duration max_poll_duration = 1s;
 constexpr Duration result_retention = 1min;
 constexpr size_t max_running_scrub_count = 4;
+constexpr size_t max_missing_key_count = 256 * 1024;
 
 // Omits each unconfirmed locator whose block has a confirmed record. It may be that of a dropped
 // stripe, which the other owners have deleted, and so may a lost one. The keys of one block are
@@ -32,6 +34,19 @@ void append_needed_keys(std::span<const Hash> keys, const LocatorScrubber& scrub
 }
 
 }  // namespace
+
+void StoreScrubber::MissingRecords::add_key(const Hash& key) {
+  partitions.set(get_partition(key));
+  if (keys.size() < max_missing_key_count) {
+    keys.insert(key);
+  } else {
+    overflowed_partitions.set(get_partition(key));
+  }
+}
+
+bool StoreScrubber::MissingRecords::may_contain(const Hash& key) const {
+  return overflowed_partitions[get_partition(key)] || keys.contains(key);
+}
 
 StoreScrubber::StoreScrubber(meta::NodeContext context, LocalStore& store, PlacementView& placement,
                              PartitionAdmission& admission, ObjectCopier& copier,
@@ -75,8 +90,7 @@ Task<> StoreScrubber::run_requested_scrub(StoreScrubRequest request, RequestedSc
   } else {
     // As one step, so that an erasure waits for its end instead of repeating cycles.
     StoreScrubResponse response;
-    const Status status =
-        co_await stripes_.scrub_gate.run_step(check_copies(/*gate_timeout=*/{}, response), {});
+    const Status status = co_await stripes_.scrub_gate.run_step(check_copies(response), {});
     response.set_is_finished(true);
     scrub.result = status.ok() ? Result<StoreScrubResponse>(response) : status;
   }
@@ -98,10 +112,11 @@ Task<> StoreScrubber::scrub_periodically() {
         co_await verify_packs(std::max(required_rate, options_.periodic_scrub_bytes_per_second));
     // Before the check of the copies, which would bring back what other owners have yet to drop.
     if (result.ok()) result = co_await check_locators();
-    // The timeout ends the wait for an erasure that has been abandoned.
     Status status = result.status();
-    if (status.ok()) status = co_await check_copies(/*gate_timeout=*/interval, *result);
-    spdlog::info("periodic scrub ended: node_id={} status={}", context_.node_id, status);
+    StoreScrubResponse response;
+    if (status.ok()) status = co_await check_copies_across_sweep(response);
+    spdlog::info("periodic scrub ended: node_id={} restored_copy_count={} status={}",
+                 context_.node_id, response.restored_copy_count(), status);
   }
 }
 
@@ -148,34 +163,124 @@ Task<> StoreScrubber::restore_damaged_copies(StoreScrubResponse& response) {
       .IgnoreError();
 }
 
-Task<Status> StoreScrubber::check_copies(Duration gate_timeout, StoreScrubResponse& response) {
-  const auto run_step = [&](Task<Status> step) {
-    return stripes_.scrub_gate.run_step(std::move(step), gate_timeout);
-  };
+Task<Status> StoreScrubber::check_fragments(Duration gate_timeout, StoreScrubResponse& response) {
   const uint64_t initial_fragment_count = stripes_.repairer.get_restored_fragment_count();
   Status first_error = co_await stripes_.scrubber.scrub_fragments(response);
-  for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index)
-    first_error.Update(co_await run_step(stripes_.repairer.check_group(index)));
+  for (GroupIndex index = 0; index < placement_.get_table()->groups.size(); ++index) {
+    first_error.Update(
+        co_await stripes_.scrub_gate.run_step(stripes_.repairer.check_group(index), gate_timeout));
+  }
   response.set_restored_copy_count(stripes_.repairer.get_restored_fragment_count() -
                                    initial_fragment_count);
-  std::vector<Hash> hashes;
+  co_return first_error;
+}
+
+Task<Status> StoreScrubber::for_each_needed_key(PartitionSet partitions, Duration gate_timeout,
+                                                KeyListHandler handle_keys) {
+  std::vector<Hash> keys;
+  const auto run_step = [&] {
+    return stripes_.scrub_gate.run_step(handle_keys(std::exchange(keys, {})), gate_timeout);
+  };
+  Status first_error;
   for (const PartitionIndex partition : admission_.get_held_partitions()) {
+    if (!partitions[partition]) continue;
     for (std::optional<uint64_t> cursor = 0; cursor;) {
       co_await context_.runtime.wait_for_next_iteration();
       VARVE_CO_ASSIGN_OR_RETURN(const HashPage page,
                                 co_await store_.list_partition(partition, *cursor));
-      append_needed_keys(page.hashes, stripes_.locator_scrubber, hashes);
+      append_needed_keys(page.hashes, stripes_.locator_scrubber, keys);
       cursor = page.next_cursor;
-      if (hashes.size() < options_.repair_step_hash_count) continue;
-      first_error.Update(co_await run_step(copy_to_owners(std::exchange(hashes, {}), response)));
+      if (keys.size() >= options_.repair_step_hash_count) first_error.Update(co_await run_step());
     }
   }
-  first_error.Update(co_await run_step(copy_to_owners(std::move(hashes), response)));
+  first_error.Update(co_await run_step());
   co_return first_error;
+}
+
+Task<Status> StoreScrubber::check_copies(StoreScrubResponse& response) {
+  Status first_error = co_await check_fragments(/*gate_timeout=*/{}, response);
+  const auto copy_keys = [&](std::vector<Hash> keys) {
+    return copy_to_owners(std::move(keys), response);
+  };
+  first_error.Update(co_await for_each_needed_key(~PartitionSet(), /*gate_timeout=*/{}, copy_keys));
+  co_return first_error;
+}
+
+Task<Status> StoreScrubber::check_copies_across_sweep(StoreScrubResponse& response) {
+  // The timeout ends the wait for an erasure that has been abandoned.
+  const Duration gate_timeout = options_.scrub_interval;
+  Status first_error = co_await check_fragments(gate_timeout, response);
+  MissingRecords missing;
+  const auto probe_keys = [&](std::vector<Hash> keys) {
+    return find_missing_records(std::move(keys), missing);
+  };
+  first_error.Update(co_await for_each_needed_key(~PartitionSet(), gate_timeout, probe_keys));
+  if (missing.partitions.none()) co_return first_error;
+
+  const auto copy_missing_keys = [&](std::vector<Hash> keys) {
+    std::erase_if(keys, [&](const Hash& key) { return !missing.may_contain(key); });
+    return copy_to_owners(std::move(keys), response);
+  };
+  // Before the first cycle, no owner has deleted anything.
+  const GcEpoch epoch = store_.get_epoch();
+  PartitionSet urgent_partitions = missing.partitions;
+  if (epoch != GcEpoch{}) urgent_partitions &= co_await read_incomplete_partitions();
+  first_error.Update(
+      co_await for_each_needed_key(urgent_partitions, gate_timeout, copy_missing_keys));
+  const PartitionSet deferred_partitions = missing.partitions & ~urgent_partitions;
+  if (deferred_partitions.none()) co_return first_error;
+
+  const MonotonicTime deadline =
+      context_.runtime.get_monotonic_time() + options_.scrub_interval / 2;
+  while (swept_epoch_ <= epoch && co_await has_sweep_ended_.wait_until(deadline)) continue;
+  first_error.Update(co_await stripes_.locator_scrubber.scrub_locators());
+  first_error.Update(
+      co_await for_each_needed_key(deferred_partitions, gate_timeout, copy_missing_keys));
+  co_return first_error;
+}
+
+Task<PartitionSet> StoreScrubber::read_incomplete_partitions() {
+  const Result<StoreStatus> status = co_await get_store_status(context_);
+  PartitionSet partitions;
+  if (!status.ok()) co_return ~partitions;
+  for (const auto& [id, node] : status->nodes) {
+    for (const uint32_t partition : node.report.incomplete_partitions()) {
+      if (partition < partition_count) partitions.set(partition);
+    }
+  }
+  co_return partitions;
+}
+
+Task<Status> StoreScrubber::find_missing_records(std::vector<Hash> keys, MissingRecords& missing) {
+  const std::shared_ptr<const PartitionTable> table = placement_.get_table();
+  const HashesByNode keys_by_owner = group_by_other_owners(*table, keys);
+  const auto probe_owner = [&](size_t index) -> Task<Status> {
+    const auto& [id, owner_keys] = *std::next(keys_by_owner.begin(), static_cast<ptrdiff_t>(index));
+    const auto outcome = co_await copier_.confirm_objects(id, table->version, owner_keys);
+    // After a failure, the copying repeats the probe and reports the error.
+    for (const Hash& key : owner_keys) {
+      if (!outcome.ok() || outcome->skipped_hashes.contains(key)) missing.add_key(key);
+    }
+    co_return Status();
+  };
+  co_return co_await for_each_concurrently(keys_by_owner.size(), options_.repair_concurrency,
+                                           probe_owner);
+}
+
+HashesByNode StoreScrubber::group_by_other_owners(const PartitionTable& table,
+                                                  std::span<const Hash> hashes) const {
+  HashesByNode hashes_by_owner;
+  for (const Hash& hash : hashes) {
+    for (const NodeId id : table.get_entry(hash).owners) {
+      if (id != context_.node_id && id != NodeId{}) hashes_by_owner[id].push_back(hash);
+    }
+  }
+  return hashes_by_owner;
 }
 
 Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,
                                                    LiveBlockFinder find_live_blocks) {
+  const GcEpoch epoch = store_.get_epoch();
   LocatorScrubber& scrubber = stripes_.locator_scrubber;
   // An interrupted put or compaction leaves a record on only some owners, and so does garbage that
   // one owner keeps for longer. No later put completes it if that uses another copy of the block.
@@ -190,14 +295,30 @@ Task<uint64_t> StoreScrubber::check_swept_locators(SweepResult& sweep,
   if (!scrubber.get_lost_key_sample().empty()) (co_await scrubber.scrub_locators()).IgnoreError();
   std::ranges::copy(scrubber.get_lost_key_sample(), std::back_inserter(sweep.locators.sole_keys));
   const auto check = co_await scrubber.check_locators(std::move(sweep.locators.sole_keys));
+  if (check.ok()) {
+    const auto lost_keys = co_await select_required_locators(check->lost_keys, find_live_blocks);
+    for (const Hash& key : lost_keys) sweep.intact_partitions.reset(get_partition(key));
+  }
+  record_sweep(epoch, sweep);
   if (!check.ok()) co_return 0;
-  const auto lost_keys = co_await select_required_locators(check->lost_keys, find_live_blocks);
-  for (const Hash& key : lost_keys) sweep.intact_partitions.reset(get_partition(key));
   auto undecodable_keys =
       co_await select_required_locators(check->undecodable_keys, find_live_blocks);
   // Compaction puts no new locator on a full owner or a fallback node, which may keep the old one.
   co_await scrubber.erase_keys_with_other_records(undecodable_keys);
   co_return undecodable_keys.size();
+}
+
+void StoreScrubber::record_sweep(GcEpoch epoch, const SweepResult& sweep) {
+  incomplete_partitions_ = sweep.swept_partitions & ~sweep.intact_partitions;
+  for (PartitionIndex partition = 0; partition < partition_count; ++partition) {
+    if (!placement_.get_table()->entries[partition].has_owner(context_.node_id))
+      incomplete_partitions_.reset(partition);
+  }
+  get_counter("varve_gc_incomplete_partitions_total",
+              "Partitions in which a sweep found that this owner lacks a referenced object")
+      .Increment(static_cast<double>(incomplete_partitions_.count()));
+  swept_epoch_ = epoch;
+  has_sweep_ended_.notify_all();
 }
 
 // A restarted node's sweep overlaps the collection of stripes, which may have dropped the stripe of
@@ -223,14 +344,8 @@ Task<std::vector<Hash>> StoreScrubber::select_required_locators(
 Task<Status> StoreScrubber::copy_to_owners(std::vector<Hash> hashes, StoreScrubResponse& response) {
   while (true) {
     const std::shared_ptr<const PartitionTable> table = placement_.get_table();
-    HashesByNode hashes_by_owner;
-    for (const Hash& hash : hashes) {
-      for (const NodeId id : table->get_entry(hash).owners) {
-        if (id != context_.node_id && id != NodeId{}) hashes_by_owner[id].push_back(hash);
-      }
-    }
     const CopyOutcomes outcomes = co_await copier_.copy_objects(
-        table->version, std::move(hashes_by_owner), SweepPolicy::wait);
+        table->version, group_by_other_owners(*table, hashes), SweepPolicy::wait);
     Status status;
     for (const auto& [id, outcome] : outcomes) {
       status.Update(outcome.status());
