@@ -12,8 +12,6 @@ namespace {
 
 constexpr size_t groups_per_node = 5;
 constexpr size_t max_group_count_per_code = 1024;
-// From this many failure domains on, a stripe survives the loss of any two.
-constexpr size_t min_domain_count_for_two_losses = 5;
 
 struct CodeChoice {
   StripeCode code;
@@ -110,15 +108,11 @@ class GroupAssigner {
     size_t new_data_fragment_count = 0;
   };
 
-  size_t get_domain_limit(StripeCode code) const {
-    return code.parity_count / (domain_sizes_.size() >= min_domain_count_for_two_losses ? 2 : 1);
-  }
-
-  // True if no failure domain needs to hold more fragments than its limit.
+  // True if no failure domain needs to hold more fragments than the code can lose.
   bool fits_domains(StripeCode code) const {
     size_t fragment_count = 0;
     for (const size_t size : domain_sizes_)
-      fragment_count += std::min(size, get_domain_limit(code));
+      fragment_count += std::min<size_t>(size, code.parity_count);
     return fragment_count >= code.get_width();
   }
 
@@ -130,8 +124,7 @@ class GroupAssigner {
       return candidates_.contains(id) &&
              candidates_.at(id).domain_index == candidates_.at(member).domain_index;
     };
-    return std::cmp_greater(std::ranges::count_if(group.members, shares_domain),
-                            get_domain_limit(group.code)) &&
+    return std::ranges::count_if(group.members, shares_domain) > group.code.parity_count &&
            is_rule_enforced("stripe.old_groups_obey_domain_limit");
   }
 
@@ -187,7 +180,7 @@ class GroupAssigner {
       const bool is_new = id != member;
       const size_t domain_count = domain_counts[candidate.domain_index];
       if (is_new && std::ranges::count(group.members, id) > 0) continue;
-      if (is_new && are_domains_limited_ && domain_count >= get_domain_limit(group.code)) continue;
+      if (is_new && are_domains_limited_ && domain_count >= group.code.parity_count) continue;
       const std::tuple key(domain_count, is_new && full_ids_.contains(id),
                            static_cast<double>(candidate.group_count + is_new) / candidate.weight,
                            is_new, sharing_costs[candidate.index],
