@@ -49,6 +49,13 @@ class GroupAssigner {
     return needs_copies_ && !std::ranges::all_of(groups_, &StripeGroup::exceeds_domain_limit);
   }
 
+  // True if an older release has left a group on too few of the failure domains.
+  bool has_unspread_groups() const {
+    return std::ranges::any_of(groups_, [&](const StripeGroup& group) {
+      return std::ranges::any_of(group.members, [&](NodeId id) { return must_spread(group, id); });
+    });
+  }
+
   void add_missing_groups() {
     if (needs_copies_) return;
     for (const auto& [code, min_node_count] : code_choices) {
@@ -80,7 +87,8 @@ class GroupAssigner {
         if (!table_members_.contains(member)) try_replace_member(group_index, member);
       }
       for (NodeId& member : groups_[group_index].members) {
-        if (!candidates_.contains(member) || exceeds_domain_limit(groups_[group_index], member)) {
+        if (!candidates_.contains(member) || exceeds_domain_limit(groups_[group_index], member) ||
+            must_spread(groups_[group_index], member)) {
           try_replace_member(group_index, member);
         }
       }
@@ -119,13 +127,33 @@ class GroupAssigner {
   // True if the loss of member's failure domain would lose the stripes of group, and some code
   // would avoid that.
   bool exceeds_domain_limit(const StripeGroup& group, NodeId member) const {
-    if (!are_domains_limited_ || !candidates_.contains(member)) return false;
-    const auto shares_domain = [&](NodeId id) {
-      return candidates_.contains(id) &&
-             candidates_.at(id).domain_index == candidates_.at(member).domain_index;
-    };
-    return std::ranges::count_if(group.members, shares_domain) > group.code.parity_count &&
+    return are_domains_limited_ && count_domain_members(group, member) > group.code.parity_count &&
            is_rule_enforced("stripe.old_groups_obey_domain_limit");
+  }
+
+  // True if member shares its failure domain, whose loss together with another would lose the
+  // stripes of group, although there are enough domains for its code to survive any two.
+  bool must_spread(const StripeGroup& group, NodeId member) const {
+    if (domain_sizes_.size() + group.code.parity_count < group.code.get_width() + 2) return false;
+    const size_t member_count = count_domain_members(group, member);
+    if (member_count < 2) return false;
+    size_t max_other_count = 1;
+    for (const NodeId id : group.members) {
+      if (!shares_domain(id, member))
+        max_other_count = std::max(max_other_count, count_domain_members(group, id));
+    }
+    return member_count + max_other_count > group.code.parity_count;
+  }
+
+  bool shares_domain(NodeId first, NodeId second) const {
+    return candidates_.contains(first) && candidates_.contains(second) &&
+           candidates_.at(first).domain_index == candidates_.at(second).domain_index;
+  }
+
+  // Includes member itself. Returns zero unless it is a candidate.
+  size_t count_domain_members(const StripeGroup& group, NodeId member) const {
+    return std::ranges::count_if(group.members,
+                                 [&](NodeId id) { return shares_domain(id, member); });
   }
 
   void add_groups(StripeCode code, size_t target_count) {
@@ -223,7 +251,7 @@ void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table,
                           const std::set<NodeId>& full_ids) {
   GroupAssigner assigner(table, full_ids);
   if (table.members == previous.members && table.layout == previous.layout &&
-      !assigner.has_unmarked_groups())
+      !assigner.has_unmarked_groups() && !assigner.has_unspread_groups())
     return;
   if (table.layout == BlockLayout::stripes) assigner.add_missing_groups();
   for (const CodeChoice& choice : code_choices) assigner.assign_members(choice.code);

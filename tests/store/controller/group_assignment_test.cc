@@ -116,6 +116,39 @@ TEST(GroupAssignmentTest, GroupsSpreadOverFailureDomainsThatJoinAtOnce) {
   }
 }
 
+// Returns how many groups have more fragments than their parity in some two failure domains.
+size_t count_groups_lost_with_two_domains(const PartitionTable& table) {
+  return std::ranges::count_if(table.groups, [&](const StripeGroup& group) {
+    std::map<std::string, uint32_t> domain_counts;
+    for (const NodeId id : group.members) ++domain_counts[table.members.at(id).failure_domain];
+    std::multiset<uint32_t, std::greater<>> counts{0};
+    for (const auto& [domain, count] : domain_counts) counts.insert(count);
+    return *counts.begin() + *std::next(counts.begin()) > group.code.parity_count;
+  });
+}
+
+TEST(GroupAssignmentTest, GroupsSurviveTwoDomainsOnceThereAreEnoughForTheirCode) {
+  const std::tuple<uint32_t, uint32_t, StripeCode> cases[] = {
+      {7, 5, {3, 2}}, {12, 8, {6, 2}}, {40, 10, {8, 3}}, {48, 12, {8, 3}}};
+  for (const auto& [node_count, domain_count, expected_code] : cases) {
+    SCOPED_TRACE(testing::Message() << node_count << " nodes in " << domain_count << " domains");
+    const Members members = create_group_members(node_count, domain_count);
+    EXPECT_EQ(count_groups_lost_with_two_domains(update_table({}, members)), 0);
+
+    PartitionTable table = update_table({}, create_group_members(node_count, 4));
+    EXPECT_GT(count_groups_lost_with_two_domains(table), 0);
+    EXPECT_EQ(count_groups_lost_with_two_domains(update_table(table, members)), 0);
+
+    // As an older release has left it.
+    table.members = members;
+    table = update_table(table, members);
+    EXPECT_EQ(count_groups_lost_with_two_domains(table), 0);
+    EXPECT_EQ(table.groups.front().code, expected_code);
+    for (const StripeGroup& group : table.groups) EXPECT_FALSE(table.needs_narrowing(group));
+    EXPECT_FALSE(compute_next_table(table, members, {}, BlockLayout::stripes));
+  }
+}
+
 TEST(GroupAssignmentTest, SingleNodeInASecondDomainLeavesNoUsableGroup) {
   Members members = create_group_members(5, 1);
   PartitionTable old_table = update_table({}, members);
