@@ -13,9 +13,8 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 
 ## Stripes
 
-- The weekly scrub [restores garbage](../testing/measurements/fault-runs-with-stripes.md#owners-that-keep-different-garbage) that compaction is just dropping, or that an owner has kept by missing the last sweep.
-  After a refill or a crash it also [restores converted copies](bugs/scrub-restores-unneeded-records.md).
-  The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
+- A stripe group takes a member from every failure domain that it lacks, however small. Beside four domains of 16 nodes, the first node of a fifth gets a fragment of every stripe, and [fills 5.8 times too early](bugs/two-domains-with-stripes.md). That was computed from the assignment, not run.
+- The rate of a sweep has not been measured on quiet machines since owners exchange their filters.
 - With stripes, `bench/soak` [fails its space and memory limits](decisions/default-layout.md) at its shortest settings, where copies pass. In 20 minutes it passes,
   but the two nodes that are never killed reach 565 and 762 MiB with caches of 8 MiB, and still grow by about 4 MiB per minute. That is [the allocator's peak](../testing/bugs/soak-limits.md), not a leak.
 - A put sends look-ups and locators to every node.

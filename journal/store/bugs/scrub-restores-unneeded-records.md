@@ -52,8 +52,20 @@ Both err on the side of keeping data. The ledger is right to ignore these record
 | **Run the scrub's cycle before its copy check** | Chosen, after it had first been rejected. A copy that is missing unnoticed now waits for that cycle, about 14 h at full scale after 39 h of reading packs. Damaged copies are restored before it. The sweep completes duplicate records itself, uncounted. |
 | Let a repair's put pass on only its source's marks | It removes the first cause, but changes what a sweep may delete. It needs a safety rule and a model, and was not tried. |
 
-The weekly scrub has no cycle, and still copies such records. So does `cluster scrub` if `gc_interval` is zero, since its cycle then sweeps nothing. `varve_gc_incomplete_partitions_total` shows a referenced object that an owner lacks, but also rises during a refill.
+`cluster scrub` still copies such records if `gc_interval` is zero, since its cycle then sweeps nothing. `varve_gc_incomplete_partitions_total` shows a referenced object that an owner lacks, but also rises during a refill.
 
 **Tests.** `UnevenGarbageTest` refills two nodes during a cycle in the simulator, with copies and with stripes. A scrub then restores over 100 copies, or none after one more sweep, and without a scrub the live blocks survive each of the ten pairs of losses.
 With its cycle, a scrub restores only the one referenced copy that the test has dropped. The fault runs above were not repeated.
 It has only unreferenced records. No simulator test of this entry has surplus ones.
+
+## The weekly scrub
+
+It has no cycle of its own, and copied such records too. It now only probes first. It restores at once in the partitions in which some owner's last sweep has missed a referenced object, which the stores report.
+Otherwise it keeps the keys until its node has swept in a later cycle, and restores those that are still there. Its log line has that count.
+
+Running the whole check just after a sweep was rejected: the sweep of a cycle that overlaps a refill is the one that leaves these records.
+
+**Tests.** `PeriodicScrubRestoresNoRecordThatNothingNeeds` sent 175 records with copies and 142 with stripes without the wait, and sends none. `PeriodicScrubTest` covers needed copies.
+
+**Cost.** A needed copy that vanished unnoticed since its owner's last sweep waits for up to two more cycles, and at most 3.5 days. After that timeout, unneeded records are copied as before. A restart drops the kept keys, at most 256 Ki, until the next scrub.
+Damaged copies and reported losses are not delayed.
