@@ -83,7 +83,8 @@ TEST_P(UnevenGarbageTest, PeriodicScrubRestoresNoRecordThatNothingNeeds) {
 // The first owner has lost referenced objects unnoticed, and the second scrubs periodically.
 struct UnnoticedLossCluster : GcCluster {
   UnnoticedLossCluster() {
-    const Hash hash = find_first_chunk(add_full_disk(50));
+    // A block, since marking reads the pages, and a read can restore the missing copy.
+    const Hash hash = history::get_model_hash((add_full_disk(50) + 1) << 32);
     objects.push_back({.hash = hash});
     owners = read_table().get_entry(hash).owners;
     EXPECT_OK(run_cycle());
