@@ -87,6 +87,7 @@ struct UnnoticedLossCluster : GcCluster {
     const Hash hash = history::get_model_hash((add_full_disk(50) + 1) << 32);
     objects.push_back({.hash = hash});
     owners = read_table().get_entry(hash).owners;
+    EXPECT_OK(wait_until_repaired());  // A fallback node would hand the block off.
     EXPECT_OK(run_cycle());
     store::LocalStore& local_store = *find_store(owners[0]);
     EXPECT_OK(
