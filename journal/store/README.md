@@ -51,8 +51,8 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
-| [During an upgrade, the health was `ok` after a real loss](bugs/health-ok-after-loss-during-upgrade.md) | 2027-01-10 | open |
 | [A full node that is alone in the second failure domain keeps the health `degraded`](bugs/full-single-node-keeps-health-degraded.md) | 2027-01-09 | limit |
+| [The guarantees said that five failure domains survive the loss of two, which wide stripes do not](bugs/two-domains-with-stripes.md) | 2027-01-10 | limit |
 | [Compaction could stall on a full cluster](bugs/compaction-stalls-on-full-cluster.md) | 2027-01-09 | fixed |
 | [A node that was full when it left blocked the narrowing of stripes](bugs/departed-full-node-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A draining member hid that stripes depended on one failure domain](bugs/draining-member-hides-domain-dependence.md) | 2027-01-09 | fixed |
@@ -69,6 +69,7 @@ Generated by `scripts/index-journal`.
 | [One full node blocked all narrowing](bugs/full-member-blocks-narrowing.md) | 2027-01-09 | fixed |
 | [A cluster stayed full after a lost node had returned](bugs/full-nodes-keep-surplus-copies.md) | 2027-01-09 | fixed |
 | [A full node that returned kept an obsolete fragment for another cycle](bugs/full-owner-keeps-obsolete-stripe.md) | 2027-01-09 | fixed |
+| [During an upgrade, the health was `ok` after a real loss](bugs/health-ok-after-loss-during-upgrade.md) | 2027-01-10 | fixed |
 | [The health was `ok` although the loss of a node would have stopped all writes](bugs/health-ok-beside-full-nodes.md) | 2027-01-10 | fixed |
 | [The health was `ok` while moving stripes depended on one failure domain](bugs/health-ok-during-fragment-handoff.md) | 2027-01-09 | fixed |
 | [The health was `ok` although stripes or objects were short](bugs/health-ok-with-short-stripes.md) | 2027-01-09 | fixed |
@@ -119,7 +120,6 @@ Generated by `scripts/index-journal`.
 | [With failure domains, collection dropped undecodable stripes that had live blocks](bugs/stripes-dropped-with-failure-domains.md) | 2027-01-09 | fixed |
 | [With stripes, a cluster that other files had filled stayed full after a purge](bugs/stripes-stay-on-filled-devices.md) | 2027-01-10 | fixed |
 | [The health is `ok` after all three holders of an object have lost it](bugs/three-store-rollbacks.md) | 2027-01-09 | fixed |
-| [The guarantees said that five failure domains survive the loss of two, which stripes do not](bugs/two-domains-with-stripes.md) | 2027-01-10 | fixed |
 | [Collection dropped the last fragments of a lost stripe](bugs/undecodable-stripe-dropped.md) | 2027-01-09 | fixed |
 | [A read did not report an unreadable fragment](bugs/unreadable-fragment-unreported.md) | 2027-01-09 | fixed |
 | [One unreadable sector failed every scrub and every start](bugs/unreadable-sector-stops-node.md) | 2027-01-09 | fixed |

@@ -87,6 +87,8 @@ struct UnnoticedLossCluster : GcCluster {
     const Hash hash = history::get_model_hash((add_full_disk(50) + 1) << 32);
     objects.push_back({.hash = hash});
     owners = read_table().get_entry(hash).owners;
+    get_cluster_options().node.scrub_interval = scrub_interval;
+    EXPECT_OK(restart_node(owners[1]));
     EXPECT_OK(wait_until_repaired());  // A fallback node would hand the block off.
     EXPECT_OK(run_cycle());
     store::LocalStore& local_store = *find_store(owners[0]);
@@ -94,11 +96,7 @@ struct UnnoticedLossCluster : GcCluster {
         run(get_store_node(owners[0]).call(local_store.drop({hash}, local_store.get_epoch()))));
   }
 
-  void run_periodic_scrub() {
-    get_cluster_options().node.scrub_interval = scrub_interval;
-    EXPECT_OK(restart_node(owners[1]));
-    wait_for_periodic_scrub(*this, std::span(&owners[1], 1));
-  }
+  void run_periodic_scrub() { wait_for_periodic_scrub(*this, std::span(&owners[1], 1)); }
 
   Objects objects;
   Owners owners;
