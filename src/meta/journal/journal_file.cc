@@ -3,6 +3,7 @@
 #include "base/checksum.h"
 #include "base/encoding.h"
 #include "base/message.h"
+#include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 
 namespace varve::meta {
@@ -14,6 +15,11 @@ constexpr uint32_t frame_version = 1;
 constexpr uint64_t frame_alignment = Buffer::direct_io_alignment;
 // A file has space for changes of the size of its listing, and at least this.
 constexpr uint64_t min_change_space = 512 * kibibyte;
+// The file "position" has a block with the PositionRecord, and then the slots for copies of frames.
+// They alternate, so that a torn copy leaves that of the last acknowledged frame.
+constexpr size_t slot_count = 2;
+constexpr uint64_t slot_size = 32 * kibibyte;
+constexpr uint64_t get_slot_offset(size_t index) { return frame_alignment + index * slot_size; }
 
 struct FrameHeader {
   uint32_t magic = frame_magic;
@@ -33,8 +39,8 @@ struct FrameHeader {
 static_assert(sizeof(FrameHeader) == 40 && offsetof(FrameHeader, checksum) == 36);
 static_assert(std::has_unique_object_representations_v<FrameHeader>);
 
-// The contents of the file "position". It lies within one sector, so a power loss leaves the old or
-// the new one. It tells a damaged last frame from a torn one, which was never acknowledged.
+// It lies within one sector, so a power loss leaves the old or the new one. It tells a damaged last
+// frame without a copy from a torn one, which was never acknowledged.
 struct PositionRecord {
   uint32_t magic = position_magic;
   uint32_t version = frame_version;
@@ -77,30 +83,74 @@ struct FileScan {
   JournalPosition newest_position;
 };
 
+struct Frame {
+  FrameHeader header;
+  ByteSpan payload;
+};
+
+// Returns nothing unless bytes begin with an intact frame.
+std::optional<Frame> decode_frame(ByteSpan bytes) {
+  ByteReader reader(bytes);
+  const auto header = reader.read<FrameHeader>();
+  if (header.magic != frame_magic || header.version != frame_version ||
+      header.checksum != header.compute_checksum()) {
+    return std::nullopt;
+  }
+  const ByteSpan payload = reader.read_bytes(header.payload_size);
+  if (!reader.is_valid() || compute_crc32c(payload) != header.payload_checksum) return std::nullopt;
+  return Frame{header, payload};
+}
+
+// Returns whether frame continues the chain.
+bool add_frame(FileScan& scan, const Frame& frame) {
+  const FrameHeader& header = frame.header;
+  const JournalPosition previous_position{
+      header.previous_revision == Revision{} ? RecoveryCount{} : header.recovery_count,
+      header.previous_revision};
+  if (previous_position != scan.position) return false;
+  scan.position = header.get_position();
+  scan.payloads.push_back(frame.payload);
+  return true;
+}
+
 FileScan scan_file(ByteSpan bytes) {
   FileScan scan;
   uint64_t chain_end_offset = 0;
   for (uint64_t offset = 0; offset < bytes.size();) {
-    ByteReader reader(bytes.subspan(offset));
-    const auto header = reader.read<FrameHeader>();
-    const bool has_header = header.magic == frame_magic && header.version == frame_version &&
-                            header.checksum == header.compute_checksum();
-    const ByteSpan payload = reader.read_bytes(has_header ? header.payload_size : 0);
-    if (!has_header || !reader.is_valid() || compute_crc32c(payload) != header.payload_checksum) {
+    const std::optional<Frame> frame = decode_frame(bytes.subspan(offset));
+    if (!frame) {
       offset += frame_alignment;
       continue;
     }
-    const JournalPosition previous_position{offset == 0 ? RecoveryCount{} : header.recovery_count,
-                                            header.previous_revision};
-    const bool continues_chain = offset == chain_end_offset && previous_position == scan.position;
-    offset += get_frame_size(payload.size());
-    scan.newest_position = std::max(scan.newest_position, header.get_position());
-    if (!continues_chain) continue;
-    scan.position = header.get_position();
-    scan.payloads.push_back(payload);
-    chain_end_offset = offset;
+    const uint64_t frame_size = get_frame_size(frame->payload.size());
+    if (offset == chain_end_offset && add_frame(scan, *frame)) chain_end_offset += frame_size;
+    scan.newest_position = std::max(scan.newest_position, frame->header.get_position());
+    offset += frame_size;
   }
   return scan;
+}
+
+// Continues scan with the copies in position_file. A missing or damaged file is no evidence of a
+// lost frame.
+void scan_position_file(ByteSpan position_file, FileScan& scan) {
+  ByteReader reader(position_file);
+  const auto record = reader.read<PositionRecord>();
+  if (reader.is_valid() && record.magic == position_magic && record.version == frame_version &&
+      record.checksum == record.compute_checksum()) {
+    scan.newest_position =
+        std::max(scan.newest_position, JournalPosition{record.recovery_count, record.revision});
+  }
+  std::vector<Frame> copies;
+  for (size_t index = 0; index < slot_count && get_slot_offset(index) < position_file.size();
+       ++index) {
+    if (const auto frame = decode_frame(position_file.subspan(get_slot_offset(index))))
+      copies.push_back(*frame);
+  }
+  std::ranges::sort(copies, {}, [](const Frame& frame) { return frame.header.get_position(); });
+  for (const Frame& frame : copies) {
+    add_frame(scan, frame);
+    scan.newest_position = std::max(scan.newest_position, frame.header.get_position());
+  }
 }
 
 Result<JournalEntries> replay_payloads(const std::vector<ByteSpan>& payloads) {
@@ -147,36 +197,44 @@ Task<Result<Buffer>> sync_and_read_file(FileSystem& file_system, std::string pat
 
 std::string get_position_path(const std::string& directory) { return directory + "/position"; }
 
-// Returns the default for a missing or damaged file, which is no evidence of a lost frame.
-Task<JournalPosition> read_recorded_position(FileSystem& file_system, std::string directory) {
-  const Result<Buffer> bytes =
-      co_await sync_and_read_file(file_system, get_position_path(directory));
-  if (!bytes.ok()) co_return JournalPosition();
-  ByteReader reader(*bytes);
-  const auto record = reader.read<PositionRecord>();
-  if (!reader.is_valid() || record.magic != position_magic || record.version != frame_version ||
-      record.checksum != record.compute_checksum()) {
-    co_return JournalPosition();
+struct JournalFiles {
+  Buffer position_file;
+  std::array<Result<Buffer>, 2> key_files;
+};
+
+Task<JournalFiles> read_files(FileSystem& file_system, std::string directory) {
+  JournalFiles files;
+  // It is evidence of frames that were synced before it, so it is read before them.
+  files.position_file =
+      (co_await sync_and_read_file(file_system, get_position_path(directory))).value_or(Buffer());
+  for (size_t index = 0; index < files.key_files.size(); ++index) {
+    files.key_files[index] =
+        co_await sync_and_read_file(file_system, get_file_path(directory, index));
   }
-  co_return JournalPosition{record.recovery_count, record.revision};
+  co_return files;
 }
 
-JournalContents decode_files(const std::array<Result<Buffer>, 2>& files,
-                             JournalPosition recorded_position) {
-  JournalContents contents;
-  FileScan newest_scan;
-  JournalPosition newest_position = recorded_position;
-  for (const Result<Buffer>& file : files) {
-    contents.damage.Update(file.status());
-    if (!file.ok()) continue;
-    FileScan scan = scan_file(*file);
-    newest_position = std::max(newest_position, scan.newest_position);
-    if (scan.position > newest_scan.position) newest_scan = std::move(scan);
+// Returns the newest chain, with the newest_position of all files, and the index of its file.
+std::pair<FileScan, size_t> scan_files(const JournalFiles& files) {
+  std::array<FileScan, 2> scans;
+  for (size_t index = 0; index < scans.size(); ++index) {
+    if (files.key_files[index].ok()) scans[index] = scan_file(*files.key_files[index]);
   }
-  if (newest_position > newest_scan.position) {
-    contents.damage.Update(make_error(StatusCode::kDataLoss,
-                                      "a frame between revision={} and revision={} is damaged",
-                                      newest_scan.position.revision, newest_position.revision));
+  const size_t index = scans[1].position > scans[0].position ? 1 : 0;
+  FileScan& scan = scans[index];
+  scan.newest_position = std::max(scans[0].newest_position, scans[1].newest_position);
+  scan_position_file(files.position_file, scan);
+  return {std::move(scan), index};
+}
+
+JournalContents decode_files(const JournalFiles& files) {
+  JournalContents contents;
+  for (const Result<Buffer>& file : files.key_files) contents.damage.Update(file.status());
+  const FileScan newest_scan = scan_files(files).first;
+  if (newest_scan.newest_position > newest_scan.position) {
+    contents.damage.Update(
+        make_error(StatusCode::kDataLoss, "a frame between revision={} and revision={} is damaged",
+                   newest_scan.position.revision, newest_scan.newest_position.revision));
   }
   Result<JournalEntries> keys = replay_payloads(newest_scan.payloads);
   contents.damage.Update(keys.status());
@@ -204,17 +262,8 @@ Result<Buffer> merge_frames(const Buffer& file, Revision previous_revision,
 }  // namespace
 
 Task<JournalContents> read_journal(FileSystem& file_system, std::string data_directory) {
-  // It is written after the frames, so it is read before them.
-  const JournalPosition recorded_position =
-      co_await read_recorded_position(file_system, get_directory(data_directory));
-  std::array<Result<Buffer>, 2> files;
-  for (size_t index = 0; index < files.size(); ++index) {
-    files[index] = co_await sync_and_read_file(file_system,
-                                               get_file_path(get_directory(data_directory), index));
-  }
-  auto decode = [files = std::move(files), recorded_position] {
-    return decode_files(files, recorded_position);
-  };
+  JournalFiles files = co_await read_files(file_system, get_directory(data_directory));
+  auto decode = [files = std::move(files)] { return decode_files(files); };
   co_return co_await run_in_worker(std::move(decode));
 }
 
@@ -222,17 +271,11 @@ JournalWriter::JournalWriter(FileSystem& file_system, std::string data_directory
     : file_system_(file_system), directory_(get_directory(data_directory)) {}
 
 Task<bool> JournalWriter::load_position() {
-  JournalPosition newest_position = co_await read_recorded_position(file_system_, directory_);
-  for (size_t index = 0; index < files_.size(); ++index) {
-    const Result<Buffer> bytes =
-        co_await sync_and_read_file(file_system_, get_file_path(directory_, index));
-    const FileScan scan = bytes.ok() ? scan_file(*bytes) : FileScan();
-    newest_position = std::max(newest_position, scan.newest_position);
-    if (scan.position <= position_) continue;
-    position_ = scan.position;
-    current_index_ = index;
-  }
-  co_return newest_position == position_;
+  const JournalFiles files = co_await read_files(file_system_, directory_);
+  const auto [scan, file_index] = scan_files(files);
+  position_ = scan.position;
+  current_index_ = file_index;
+  co_return scan.newest_position == position_;
 }
 
 Task<Status> JournalWriter::write_listing(JournalPosition position, JournalEntries keys) {
@@ -251,10 +294,20 @@ Task<Status> JournalWriter::append_changes(Revision revision, JournalEntries cha
   File& file = *files_[current_index_];
   const uint64_t frame_size = get_frame_size(changes.ByteSizeLong());
   if (end_offset_ + frame_size <= max_end_offset_) {
-    VARVE_CO_RETURN_IF_ERROR(co_await file.write_and_sync(
-        end_offset_, encode_frame(position_.revision, position, changes)));
+    const Buffer frame = encode_frame(position_.revision, position, changes);
+    std::vector<Task<Status>> writes;
+    writes.push_back(file.write_and_sync(end_offset_, frame));
+    // Unlike the PositionRecord, a copy may become durable before its frame.
+    const bool has_copy = frame_size <= slot_size && has_slots_;
+    if (has_copy) {
+      slot_index_ = (slot_index_ + 1) % slot_count;
+      writes.push_back(position_file_->write_and_sync(get_slot_offset(slot_index_), frame));
+    }
+    const std::vector<Status> statuses = co_await wait_for_all(std::move(writes));
+    VARVE_CO_RETURN_IF_ERROR(statuses.front());
     end_offset_ += frame_size;
     position_ = position;
+    if (has_copy && !absl::IsResourceExhausted(statuses.back())) co_return statuses.back();
     co_return co_await record_position();
   }
   VARVE_CO_ASSIGN_OR_RETURN(Buffer bytes, co_await file.read(0, end_offset_));
@@ -297,12 +350,14 @@ Task<Status> JournalWriter::record_position() {
     PositionRecord record{.revision = position_.revision,
                           .recovery_count = position_.recovery_count};
     record.checksum = record.compute_checksum();
-    Buffer block = Buffer::allocate_aligned(frame_alignment);
+    // This allocates the slots, and erases their copies, which a salvaged etcd may not have.
+    Buffer block = Buffer::allocate_aligned(get_slot_offset(slot_count));
     std::fill(std::ranges::copy(get_object_bytes(record), block.begin()).out, block.end(),
               std::byte{});
     co_return co_await position_file_->write_and_sync(0, std::move(block));
   };
   const Status status = co_await write_record();
+  has_slots_ = status.ok();
   // A device that was full before the file existed must still accept changes.
   co_return absl::IsResourceExhausted(status) ? Status() : status;
 }

@@ -48,6 +48,8 @@ class JournalWriter {
   const std::string directory_;
   std::array<std::unique_ptr<File>, 2> files_;
   std::unique_ptr<File> position_file_;
+  bool has_slots_ = false;  // position_file_ has space for copies of frames.
+  size_t slot_index_ = 0;   // Of the latest copy.
   size_t current_index_ = 0;
   JournalPosition position_;
   uint64_t end_offset_ = 0;

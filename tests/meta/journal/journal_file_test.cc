@@ -97,6 +97,45 @@ TEST(JournalFileTest, BitFlipYieldsAnEarlierStateAndIsReported) {
   }
 }
 
+TEST(JournalFileTest, AppendWaitsForOneSync) {
+  simulator::Simulator simulator;
+  simulator::SimulatedDisk& disk = simulator.get_driver().get_host().get_disk();
+  disk.get_options().latency = {100ms, 100ms};
+  JournalWriter writer(disk, "/data");
+  int64_t synced_revision = 0;
+  ASSERT_OK(simulator.run(write_revisions(writer, 1, synced_revision)));
+  const WallTime start_time = simulator.get_wall_time();
+  ASSERT_OK(simulator.run(write_revisions(writer, 11, synced_revision)));
+  // A write and its sync take 200 ms.
+  EXPECT_LT(simulator.get_wall_time() - start_time, 10 * 210ms);
+}
+
+// A power loss tears the next frame and its copy, and the file of keys also loses its last frames.
+TEST(JournalFileTest, LostFramesAreRestoredOrReportedAfterAPowerLoss) {
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    simulator::Simulator simulator(seed);
+    simulator::Host& host = simulator.add_host("node");
+    simulator::SimulatedDisk& disk = host.get_disk();
+    int64_t synced_revision = 0;
+    auto& writer = host.create_object<JournalWriter>(host.get_runtime(), disk, "/data");
+    const auto write_through = [&](int64_t revision) -> Task<> {
+      EXPECT_OK(co_await write_revisions(writer, revision, synced_revision));
+    };
+    simulator.run(host.get_runtime().call(write_through(5)));
+    const simulator::SimulatedDisk::Snapshot snapshot = disk.take_snapshot();
+    host.get_runtime().spawn(write_through(15));
+    simulator.run_for(simulator.get_random().draw_duration({0s, 4ms}));
+    host.cut_power();
+    simulator::SimulatedDisk::Snapshot damaged_state = disk.take_snapshot();
+    for (const std::string& path : disk.list_files("keys-"))
+      damaged_state.files.at(path) = snapshot.files.at(path);
+    disk.roll_back(damaged_state);
+    JournalContents contents = simulator.run(host.get_runtime().call(read_journal(disk, "/data")));
+    const bool is_reported = !std::exchange(contents.damage, {}).ok();
+    EXPECT_OK(check_contents(contents, is_reported ? 0 : synced_revision)) << "seed=" << seed;
+  }
+}
+
 TEST(JournalFileTest, LaterProcessRefusesAnOlderListing) {
   simulator::Simulator simulator;
   simulator::SimulatedDisk& disk = simulator.get_driver().get_host().get_disk();
