@@ -23,6 +23,7 @@ struct GatewayOptions {
   size_t max_disks_per_home = 128;
   // The credential for connections to the nodes; null is plaintext.
   const rpc::TlsContext* tls = nullptr;
+  WallTime credential_expiry_time = WallTime::max();  // Of tls.
   // If it is empty, the gateway uses only its own thread.
   nbd::HelperChooser choose_helper;
   // The time that one node gets to complete a handshake, including a takeover.

@@ -261,6 +261,13 @@ Task<Result<std::unique_ptr<GatewayAttachment>>> OriginTable::open_session(
   };
   std::vector<Candidate> candidates = list_candidates(
       [&](const OriginRecord& record) { return is_record_of(record, origin, export_name); });
+  // A server cannot tell the join of a further connection from that of a returning client.
+  if (!candidates.empty() &&
+      router_.get_runtime().get_wall_time() > router_.get_options().credential_expiry_time) {
+    bool may_return = false;
+    for (const Candidate& candidate : candidates) may_return |= co_await is_suspect(candidate);
+    if (!may_return) co_return absl::PermissionDeniedError("the gateway's credential has expired");
+  }
   Task<Result<nbd::OpenedExport>> opening =
       exports::AttachmentName::has_attachment(export_name)
           ? open_named_export(std::move(candidates), export_name)

@@ -88,8 +88,6 @@ def test_reader_that_returns_to_a_deleted_image_under_a_client_credential_fails(
             NbdClient(address, "base")
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception,
-                   reason="a gateway takes a refused join for a revoked attachment")
 def test_gateway_whose_credential_has_expired_opens_no_further_connection(tmp_path):
     with SecuredCluster() as cluster:
         cluster.start()

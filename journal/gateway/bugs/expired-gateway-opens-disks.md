@@ -11,3 +11,6 @@ Date: 2027-01-09. Commit: e278c6b. Status: fixed.
 **Test.** `test_gateway_whose_credential_has_expired_serves_only_its_running_clients`.
 
 **Cost.** None.
+
+**Further connections** to an attached disk still opened, since a server cannot tell their join from that of a returning client. A new flag would be refused by older servers, and could not bind a gateway that has the attachment's secret anyway.
+So the gateway refuses them itself after its certificate's end, unless the connection may be a client's return (`test_gateway_whose_credential_has_expired_opens_no_further_connection`).

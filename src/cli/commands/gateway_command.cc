@@ -16,6 +16,7 @@
 #include "node/allocator.h"
 #include "node/crash_report.h"
 #include "node/metrics_server.h"
+#include "rpc/certificate_authority.h"
 
 namespace varve::cli {
 namespace {
@@ -88,6 +89,11 @@ Result<gateway::GatewayOptions> make_gateway_options(const Session& session,
       .cluster_id = session.config.cluster_id,
       .seed_addresses = session.config.list_server_addresses(node::Service::nbd),
       .tls = session.tls};
+  if (session.tls != nullptr) {
+    VARVE_ASSIGN_OR_RETURN(
+        options.credential_expiry_time,
+        rpc::read_expiry_time(node::get_tls_files(session.config.credentials_directory)));
+  }
   use_server_list_file(get_state_directory(session, arguments) / known_servers_file_name,
                        session.runtime, options);
   if (!arguments.preferred_node_id) return options;
