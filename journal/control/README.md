@@ -32,6 +32,7 @@ Generated by `scripts/index-journal`.
 | [A change was applied after its failure had been reported](bugs/change-applied-after-its-failure.md) | 2027-01-10 | fixed |
 | [Older nodes applied changes wrongly during the upgrade](bugs/changes-during-upgrade.md) | 2027-01-09 | fixed |
 | [Cinder's cleanup of a failed creation deleted the volume that it had since created](bugs/cinder-cleanup-deletes-the-next-attempt.md) | 2027-01-10 | fixed |
+| [A copying retype dropped a token's snapshots and groups](bugs/cinder-copy-drops-snapshots.md) | 2027-01-10 | fixed |
 | [A copying retype dropped the data beyond Cinder's size](bugs/cinder-copy-truncates-a-grown-disk.md) | 2027-01-10 | fixed |
 | [Deleting the target of an interrupted Cinder migration deleted the source's disk](bugs/cinder-deletes-the-source-of-a-migration.md) | 2027-01-10 | fixed |
 | [An evacuated guest kept writing to a multiattach volume](bugs/cinder-evacuation-leaves-a-shared-writer.md) | 2027-01-10 | fixed |

@@ -348,6 +348,17 @@ def test_copy_of_a_disk_that_a_token_has_grown_is_refused(tenant):
         tenant.driver.before_volume_copy(tenant.context, source, target)
 
 
+def test_copy_of_a_disk_with_a_tokens_snapshot_or_group_is_refused(tenant):
+    source, target = tenant.create_volume(), tenant.create_volume()
+    tenant.project.create_snapshot(source.name, "kept")
+    tenant.project.create_group("vm", [source.name])
+    with pytest.raises(exception.InvalidVolume, match="would lose snapshot=kept, group=vm;"):
+        tenant.driver.before_volume_copy(tenant.context, source, target)
+    tenant.project.delete_snapshot(source.name, "kept")
+    tenant.project.delete_group("vm")
+    tenant.driver.before_volume_copy(tenant.context, source, target)
+
+
 def test_group_snapshot_undoes_no_concurrent_change_of_the_members(tenant):
     type_id = group_types.create(tenant.context, uuid.uuid4().hex,
                                  {"consistent_group_snapshot_enabled": "<is> True"})["id"]

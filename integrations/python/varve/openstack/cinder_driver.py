@@ -269,11 +269,23 @@ class VarveDriver(driver.ManageableVD, driver.BaseVD):  # type: ignore[misc]
     def before_volume_copy(self, context: Any, src_vol: Any, dest_vol: Any,
                            remote: str | None = None) -> None:
         disk = self._locate_disk(src_vol)
-        size_bytes = disk.project.get_disk(disk.name)["size_bytes"]
+        record = disk.project.get_disk(disk.name)
+        size_bytes = record["size_bytes"]
         if size_bytes > src_vol.size * _GIBIBYTE:
             raise exception.InvalidVolume(
                 reason=f"disk={disk.format_location()} has grown to size_bytes={size_bytes}, and "
                 f"Cinder would copy only size={src_vol.size} GiB; extend the volume first")
+        # Cinder knows none of these, and deletes the source after the copy.
+        losses = [f"snapshot={snapshot['name']}"
+                  for snapshot in disk.project.list_snapshots(disk.name)]
+        losses += [f"group={group['name']}" for group in disk.project.list_groups()
+                   if any(member["name"] == disk.name for member in group["disks"])]
+        if not record.get("backup", True):
+            losses.append("its exclusion from backups")
+        if losses:
+            raise exception.InvalidVolume(
+                reason=f"a copy of disk={disk.format_location()} would lose {', '.join(losses)}; "
+                "remove them from the disk first")
 
     def update_migrated_volume(self, ctxt: Any, volume: Any, new_volume: Any,
                                original_volume_status: str) -> ModelUpdate:
