@@ -40,7 +40,9 @@ Generated by `scripts/index-journal`.
 | [One lost pack kept all groups and quotas from being restored](bugs/lost-pack-blocks-groups.md) | 2027-01-10 | fixed |
 | [A 403 for a missing pack stopped the indexes](bugs/missing-pack-as-403.md) | 2027-01-10 | fixed |
 | [Two clusters that were each other's standby created disks without end](bugs/mutual-standbys.md) | 2027-01-10 | fixed |
+| [A backup saved an older snapshot of etcd once that had passed the saved revision](bugs/older-snapshot-passes-saved-revision.md) | 2027-01-10 | fixed |
 | [After one invalid manifest, a standby could not be promoted](bugs/promotion-after-invalid-manifest.md) | 2027-01-10 | fixed |
+| [`promote --time` deleted the standby's newer disks](bugs/promotion-deletes-newer-disks.md) | 2027-01-10 | fixed |
 | [Deploying a lost site again emptied its backup and its standby](bugs/redeployed-source.md) | 2027-01-10 | fixed |
 | [A repeated restore failed for a group's member, and after a change of labels](bugs/repeated-restore.md) | 2027-01-10 | fixed |
 | [A backup stopped once the nodes of its configuration were replaced](bugs/replaced-nodes.md) | 2027-01-10 | fixed |
@@ -58,4 +60,5 @@ Generated by `scripts/index-journal`.
 | [A restore could leave an image unpublished, and clones without their image](bugs/unfinished-publication.md) | 2027-01-10 | fixed |
 | [After a damaged manifest, the error named no usable time](bugs/unusable-time.md) | 2027-01-10 | fixed |
 | [With a damaged recent manifest, `verify` printed no report](bugs/verify-without-report.md) | 2027-01-10 | fixed |
+| [A standby missed another client's write during an interrupted update](bugs/writer-during-interrupted-update.md) | 2027-01-10 | fixed |
 | [One wrong time from the bucket's side expired all earlier points](bugs/wrong-server-time.md) | 2027-01-10 | fixed |

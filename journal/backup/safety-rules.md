@@ -27,7 +27,9 @@ A row without a rule continues the one above it.
 | Expiry also follows the authenticated times. | `backup.expiry_uses_authenticated_time` | `backup`: `AFastServerClockShortensNothing` | [wrong-server-time](bugs/wrong-server-time.md) |
 | A longer lock counts as renewed. | `backup.accepts_longer_lock` | `backup`: `ALongerLockCountsAsRenewed` | [longer-lock](bugs/longer-lock.md) |
 | A writer saves only the catalog that continues the saved one. | `backup.source_continues_saved_catalog` | `backup`: `RefusesAClusterThatIsDeployedAgain` | [redeployed-source](bugs/redeployed-source.md) |
+| | `backup.source_has_recorded_manifest` | `backup`: `RefusesAnOlderSnapshotOfEtcdAtAnyRevision` | [older-snapshot](bugs/older-snapshot-passes-saved-revision.md) |
 | A pack that is reported and damaged counts as lost. | `backup.reported_pack_is_saved_again` | `backup`: `SavesThePackAgainThatAVerificationHasFoundDamaged` | [damaged-frame](bugs/damaged-frame.md) |
 | An upload ends when another writer commits one of its disks. | `backup.lost_commit_discards_stale_uploads` | `backup`: `ALostCommitDiscardsAnUploadThatTheOtherWriterHasOvertaken` | [two-writers](bugs/two-writers.md) |
 | A standby's disk with an unexpected sequence is written again. | `backup.standby_rewrites_changed_disk` | `backup`: `RewritesADiskThatAnotherClientHasChanged` | [tokens-reach-standby](bugs/tokens-reach-standby.md) |
 | An update of a standby's disk counts only if the disk has no writes but its own. | `backup.standby_counts_its_writes` | `backup`: `ConcurrentFollowersPublishNoWrongDisk` | [two-followers](bugs/two-followers.md) |
+| An interrupted update with unrecorded entries is continued by a whole overwrite. | `backup.standby_overwrites_unknown_writes` | `backup`: `DetectsAnotherWriterDuringAnInterruptedUpdate` | [interrupted-update](bugs/writer-during-interrupted-update.md) |

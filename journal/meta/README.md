@@ -14,6 +14,7 @@ Generated by `scripts/index-journal`.
 | [The etcd client](decisions/etcd-client.md) | 2027-01-08 | current |
 | [A forced recovery](decisions/forced-recovery.md) | 2027-01-10 | current |
 | [The metadata journal, and recovery from the loss of etcd](decisions/metadata-journal.md) | 2027-01-10 | current |
+| [One wait for a sync in each frame of the metadata journal](decisions/one-sync-per-frame.md) | 2027-01-10 | current |
 | [Fewer periodic requests](decisions/periodic-requests.md) | 2027-01-10 | current |
 | [The rollback check of etcd](decisions/rollback-check.md) | 2027-01-10 | current |
 | [One transaction runner and one session](decisions/transaction-runner.md) | 2027-01-10 | current |

@@ -117,8 +117,7 @@ Task<Result<SourceCatalog>> BackupWriter::read_catalog() {
   VARVE_CO_ASSIGN_OR_RETURN(const WallTime cluster_time, co_await source_.read_cluster_time());
   repository_.get_clock().record_cluster_time(cluster_time);
   const WallTime catalog_time = get_time();
-  const CatalogVersion saved_version{state_.header.catalog_id(), state_.header.catalog_revision()};
-  VARVE_CO_ASSIGN_OR_RETURN(SourceCatalog catalog, co_await source_.read_catalog(saved_version));
+  VARVE_CO_ASSIGN_OR_RETURN(SourceCatalog catalog, co_await source_.read_catalog());
   VARVE_CO_ASSIGN_OR_RETURN(const std::optional<std::string> mismatch,
                             co_await find_source_mismatch(source_, catalog, state_, shards_));
   if (mismatch) co_return source_error_ = absl::FailedPreconditionError(*mismatch);
@@ -544,10 +543,8 @@ Task<Status> BackupWriter::commit_changes(const SourceCatalog& catalog) {
   VARVE_CO_RETURN_IF_ERROR(co_await work_->packs.flush_packs(packs));
 
   format::Manifest manifest;
-  for (Upload* upload : finished_uploads) {
-    upload->is_in_manifest = true;
+  for (const Upload* upload : finished_uploads)
     manifest.mutable_points()->Add(upload->points.begin(), upload->points.end());
-  }
   for (const PackId& pack : packs) *manifest.add_packs() = work_->packs.get_entry(pack);
   for (const auto& [disk_id, point] : state_.points) {
     if (work_->progress.contains(disk_id) || work_->moving_disk_ids.contains(disk_id)) continue;
@@ -569,6 +566,11 @@ Task<Status> BackupWriter::commit_changes(const SourceCatalog& catalog) {
     co_return Status();
   }
 
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::optional<std::string> mismatch,
+      co_await record_manifest(source_, catalog, state_, state_.get_next_number()));
+  if (mismatch) co_return source_error_ = absl::FailedPreconditionError(*mismatch);
+  for (Upload* upload : finished_uploads) upload->is_in_manifest = true;
   co_await check_damage_reports();
   *manifest.mutable_header() = make_header(catalog, manifest);
   if (work_->index_draft) convert_to_index(manifest);
@@ -588,6 +590,7 @@ format::Header BackupWriter::make_header(const SourceCatalog& catalog,
   format::Header header = state_.make_next_header(time);
   header.set_catalog_id(catalog.version.id);
   header.set_catalog_revision(catalog.version.revision);
+  if (catalog.version.id != 0) header.set_recorded_number(header.number());
   header.set_catalog_time_ns(get_time_ns(catalog_time_));
   header.set_saved_time_ns(get_time_ns(compute_saved_time(/*includes_pending_manifest=*/true)));
   header.mutable_moving_disk_ids()->Assign(work_->moving_disk_ids.begin(),

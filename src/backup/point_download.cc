@@ -102,9 +102,20 @@ Task<Status> download_point(Repository& repository, format::Point point,
                 [&](const format::Layer& layer) { return layer.generation() <= generation; });
   MapScanner scanner(repository, layers);
   std::vector<Extent> window;
+  uint64_t next_address = 0;
+  const auto zero_unmapped_blocks = [&](uint64_t end_address) {
+    end_address = std::min(end_address, divide_rounding_up(point.size_bytes(), block_size));
+    if (base_generation == 0 && next_address < end_address)
+      window.push_back({.address = next_address, .block_count = end_address - next_address});
+  };
   for (bool has_more = true; has_more;) {
     VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Extent> extents, co_await scanner.read_extents());
     has_more = !extents.empty();
+    for (const Extent& extent : extents) {
+      zero_unmapped_blocks(extent.address);
+      next_address = extent.address + extent.block_count;
+    }
+    if (!has_more) zero_unmapped_blocks(UINT64_MAX);
     std::ranges::copy_if(extents, std::back_inserter(window), [&](const Extent& extent) {
       return extent.generation > generation && extent.address * block_size < point.size_bytes() &&
              (base_generation || !extent.location.is_zero());

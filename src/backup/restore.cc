@@ -148,6 +148,11 @@ bool has_complete_point(const TargetDisk& disk) {
   return has_own_progress(disk) && disk.progress->pending_generation == disk.tag->generation;
 }
 
+// After damage to the chain, such a disk can be the only copy of its point.
+bool has_newer_point(const TargetDisk& disk, const format::Point& point) {
+  return has_complete_point(disk) && disk.tag->generation > point.generation();
+}
+
 // Returns whether the standby's disk has only blocks of point and of earlier ones.
 bool is_usable_base(const TargetDisk& disk, const format::Point& point) {
   if (!has_own_progress(disk) || disk.progress->pending_generation > point.generation() ||
@@ -175,8 +180,15 @@ Task<Result<DiskPosition>> update_standby_disk(Repository& repository, Target& t
   const bool has_former_format = former.ok() && former->tag && !former->progress &&
                                  former->tag->generation <= tag.generation &&
                                  former->size_bytes <= point.size_bytes();
+  // Under an earlier release a token could change the disk. And the entries after the recorded
+  // position of an interrupted update can be those of any writer.
+  bool has_unknown_writes = has_former_format;
   if (has_former_format || (former.ok() && is_usable_base(*former, point))) {
     if (former->tag == tag && !has_former_format) co_return former->progress->position;
+    has_unknown_writes =
+        has_former_format || (former->last_sequence != former->progress->position.last_sequence &&
+                              !has_complete_point(*former) &&
+                              is_rule_enforced("backup.standby_overwrites_unknown_writes"));
     former_tag = *former->tag;
     const bool has_image_extents = former_tag.generation >= point.first_generation() ||
                                    !is_rule_enforced("backup.standby_applies_image_layers");
@@ -189,19 +201,22 @@ Task<Result<DiskPosition>> update_standby_disk(Repository& repository, Target& t
     former->last_sequence = 0;  // Another process may have written to it already.
   }
   if (!has_former_format) {
-    VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(
-        name, former_tag, {tag.generation, {former->id, former->last_sequence}}));
+    const DiskPosition known_position = has_unknown_writes
+                                            ? former->progress->position
+                                            : DiskPosition{former->id, former->last_sequence};
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await target.set_tag(name, former_tag, {tag.generation, known_position}));
   }
   uint64_t sent_write_count = 0;
   if (former->size_bytes < point.size_bytes()) {
     ++sent_write_count;
     VARVE_CO_RETURN_IF_ERROR(co_await target.grow_disk(name, point.size_bytes()));
   }
-  // Under an earlier release a token could change the disk, so all of it is overwritten. Its former
-  // contents count only where the bucket has lost theirs.
+  // A disk with unknown writes is wholly overwritten. Its former contents count only where the
+  // bucket has lost theirs.
   Status status = co_await fill_disk(repository, target, name, point,
-                                     has_former_format ? 0 : base_generation, sent_write_count);
-  if (has_former_format && absl::IsDataLoss(status)) {
+                                     has_unknown_writes ? 0 : base_generation, sent_write_count);
+  if (has_unknown_writes && absl::IsDataLoss(status)) {
     spdlog::warn("the copy of disk={} keeps its former blocks: {}", point.disk().name(), status);
     status = co_await fill_disk(repository, target, name, point, base_generation, sent_write_count);
   }
@@ -215,16 +230,20 @@ Task<Result<DiskPosition>> update_standby_disk(Repository& repository, Target& t
                          "follower of a shard",
                          name);
   }
-  if (is_rule_enforced("backup.tag_follows_complete_point")) VARVE_CO_RETURN_IF_ERROR(status);
   const DiskPosition position{disk.id, disk.last_sequence};
+  if (!status.ok() && is_rule_enforced("backup.tag_follows_complete_point")) {
+    // The next update then needs only the changed blocks.
+    if (!has_unknown_writes && position.last_sequence != former->last_sequence)
+      (co_await target.set_tag(name, former_tag, {tag.generation, position})).IgnoreError();
+    co_return status;
+  }
   VARVE_CO_RETURN_IF_ERROR(co_await target.set_tag(name, tag, {tag.generation, position}));
   VARVE_CO_RETURN_IF_ERROR(status);
   co_return position;
 }
 
-Task<Status> delete_standby_disks(Target& target, uint64_t backup_id,
+Task<Status> delete_standby_disks(Target& target, uint64_t backup_id, TargetDisks disks,
                                   const std::vector<format::Point>& kept_points) {
-  VARVE_CO_ASSIGN_OR_RETURN(TargetDisks disks, co_await target.list_disks());
   for (const format::Point& point : kept_points) disks.erase(get_standby_name(backup_id, point));
   Status status;
   for (const auto& [name, disk] : disks) {
@@ -345,8 +364,9 @@ Task<Status> run_restore(Repository& repository, Target& target, RestorePlan pla
 
 Task<Status> update_standby(Repository& repository, Target& target, const BackupState& state) {
   RestorePlan plan = plan_restore(state);
-  const Status deletion_status = co_await delete_standby_disks(target, plan.backup_id, plan.points);
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
+  const Status deletion_status =
+      co_await delete_standby_disks(target, plan.backup_id, disks, plan.points);
   std::erase_if(plan.points, [&](const format::Point& point) {
     const auto disk = disks.find(get_standby_name(plan.backup_id, point));
     return disk != disks.end() && has_complete_point(disk->second) &&
@@ -364,10 +384,13 @@ Task<Status> promote_disks(Repository& repository, Target& target, RestorePlan p
   VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
   co_return co_await create_catalog(
       target, plan, disks, [&](const format::Point& point) -> Task<Status> {
+        const TargetDisks::value_type* image = find_restored_image(plan, disks, point);
+        const auto copy = disks.find(get_standby_name(plan.backup_id, point));
+        if (copy != disks.end() && has_newer_point(copy->second, point))
+          co_return co_await restore_disk(repository, target, plan.backup_id, point, image);
         VARVE_CO_ASSIGN_OR_RETURN(
             const DiskPosition position,
             co_await update_standby_disk(repository, target, plan.backup_id, point));
-        const TargetDisks::value_type* image = find_restored_image(plan, disks, point);
         co_return co_await target.publish_disk(get_standby_name(plan.backup_id, point), position,
                                                point.disk(), make_tag(plan.backup_id, point),
                                                image != nullptr ? image->second.id : 0);
@@ -375,17 +398,29 @@ Task<Status> promote_disks(Repository& repository, Target& target, RestorePlan p
 }
 
 Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state,
-                             std::map<uint64_t, RestoredImage> images) {
+                             std::map<uint64_t, RestoredImage> images, bool keeps_newer_disks) {
   RestorePlan plan = plan_restore(state);
   plan.images = std::move(images);
   Status status = co_await promote_disks(repository, target, plan);
   // A repeated promotion needs the standby's disks of those that have failed.
-  VARVE_CO_ASSIGN_OR_RETURN(const TargetDisks disks, co_await target.list_disks());
+  VARVE_CO_ASSIGN_OR_RETURN(TargetDisks disks, co_await target.list_disks());
   std::erase_if(plan.points, [&](const format::Point& point) {
     const auto disk = disks.find(point.disk().name());
     return disk != disks.end() && disk->second.tag == make_tag(plan.backup_id, point);
   });
-  status.Update(co_await delete_standby_disks(target, plan.backup_id, plan.points));
+  std::erase_if(disks, [&](const TargetDisks::value_type& entry) {
+    const auto& [name, disk] = entry;
+    if (!keeps_newer_disks || !name.starts_with(get_standby_prefix(plan.backup_id)) ||
+        !has_complete_point(disk)) {
+      return false;
+    }
+    const auto point = state.points.find(disk.tag->disk_id);
+    if (point != state.points.end() && !has_newer_point(disk, point->second)) return false;
+    spdlog::warn("keeping the standby's disk={}, which may have a point that the bucket has lost",
+                 name);
+    return true;
+  });
+  status.Update(co_await delete_standby_disks(target, plan.backup_id, disks, plan.points));
   co_return status;
 }
 

@@ -42,9 +42,10 @@ Task<Status> update_standby(Repository& repository, Target& target, const Backup
 // Updates the standby's disks of plan, and creates the real ones from them, as run_restore does.
 Task<Status> promote_disks(Repository& repository, Target& target, RestorePlan plan);
 // Promotes all disks of state, which is final, and then deletes the standby's. images is that of a
-// RestorePlan.
+// RestorePlan. With keeps_newer_disks, it keeps those that may have a point that state lacks.
 Task<Status> promote_standby(Repository& repository, Target& target, const BackupState& state,
-                             std::map<uint64_t, RestoredImage> images = {});
+                             std::map<uint64_t, RestoredImage> images = {},
+                             bool keeps_newer_disks = false);
 
 // Creates the projects, and sets their quotas. Call it last: before cluster version 4, a quota also
 // limits a restore.

@@ -57,8 +57,10 @@ class Source {
 
   virtual std::string get_cluster_id() const = 0;
   virtual Task<Result<WallTime>> read_cluster_time() = 0;
-  // A catalog that is older than saved_version replaces its id.
-  virtual Task<Result<SourceCatalog>> read_catalog(CatalogVersion saved_version) = 0;
+  virtual Task<Result<SourceCatalog>> read_catalog() = 0;
+  // Records that the shard of last_header may have manifest number. If the cluster lacks the record
+  // of last_header.recorded_number(), it replaces its catalog's id instead, and this returns false.
+  virtual Task<Result<bool>> record_manifest(format::Header last_header, uint64_t number) = 0;
   // False implies nothing, since the cluster's records of its past expire.
   virtual Task<Result<bool>> has_existed_at(WallTime time) = 0;
   // Also finds a disk that is deleted, or is excluded from the backup.

@@ -8,6 +8,11 @@ namespace {
 constexpr const char* remedy =
     "restore from this backup, and begin a new one with another prefix and `varve backup init`";
 
+std::string describe_rewind(const format::Header& header) {
+  return fmt::format("the cluster's etcd has returned to a state before the saved revision {}; {}",
+                     header.catalog_revision(), remedy);
+}
+
 // Looks for the evidence that needs no request. Disk ids are random, so no other cluster has one.
 bool is_catalog_of(const SourceCatalog& catalog, const BackupState& state) {
   const uint64_t saved_id = state.header.catalog_id();
@@ -43,13 +48,7 @@ Task<Result<std::optional<std::string>>> find_source_mismatch(Source& source,
                                                               std::vector<Repository*> shards) {
   if (!is_rule_enforced("backup.source_continues_saved_catalog")) co_return std::nullopt;
   const uint64_t saved_id = state.header.catalog_id();
-  const bool has_saved_id = saved_id != 0 && saved_id == catalog.version.id;
-  if ((has_saved_id && catalog.version.revision < state.header.catalog_revision()) ||
-      (saved_id != 0 && saved_id == catalog.rewound_id)) {
-    co_return fmt::format(
-        "the cluster's etcd has returned to a state before the saved revision {}; {}",
-        state.header.catalog_revision(), remedy);
-  }
+  if (saved_id != 0 && saved_id == catalog.rewound_id) co_return describe_rewind(state.header);
   VARVE_CO_ASSIGN_OR_RETURN(bool is_source, co_await is_source_of(source, catalog, state));
   size_t point_count = state.points.size();
   bool has_projects = !state.project_list.projects().empty();
@@ -63,11 +62,31 @@ Task<Result<std::optional<std::string>>> find_source_mismatch(Source& source,
     point_count += other.points.size();
     has_projects |= !other.project_list.projects().empty();
   }
-  if (is_source || (point_count == 0 && !has_projects)) co_return std::nullopt;
+  if (is_source)
+    co_return co_await record_manifest(source, catalog, state, state.header.recorded_number());
+  if (point_count == 0 && !has_projects) co_return std::nullopt;
   co_return fmt::format(
       "the cluster has the id of this backup's source, but another etcd and none of the {} saved "
       "disks; {}",
       point_count, remedy);
+}
+
+Task<Result<std::optional<std::string>>> record_manifest(Source& source,
+                                                         const SourceCatalog& catalog,
+                                                         const BackupState& state,
+                                                         uint64_t number) {
+  format::Header header = state.header;
+  // An empty backup may adopt another cluster.
+  if (header.catalog_id() != catalog.version.id && state.points.empty() &&
+      state.project_list.projects().empty()) {
+    header.clear_recorded_number();
+  }
+  if (catalog.version.id == 0 && header.recorded_number() == 0) co_return std::nullopt;
+  VARVE_CO_ASSIGN_OR_RETURN(const bool is_recorded,
+                            co_await source.record_manifest(header, number));
+  if (is_recorded || !is_rule_enforced("backup.source_has_recorded_manifest"))
+    co_return std::nullopt;
+  co_return describe_rewind(header);
 }
 
 }  // namespace varve::backup

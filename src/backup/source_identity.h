@@ -13,4 +13,11 @@ Task<Result<std::optional<std::string>>> find_source_mismatch(Source& source,
                                                               const BackupState& state,
                                                               std::vector<Repository*> shards);
 
+// Call it after the last read for manifest number, which follows state, and before its commit.
+// Returns why the source does not continue state, or nothing. Has no effect before cluster
+// version 4.
+Task<Result<std::optional<std::string>>> record_manifest(Source& source,
+                                                         const SourceCatalog& catalog,
+                                                         const BackupState& state, uint64_t number);
+
 }  // namespace varve::backup

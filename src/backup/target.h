@@ -29,7 +29,7 @@ struct DiskPosition {
 struct StandbyProgress {
   // Of the point whose blocks are being written. It equals that of the tag once they all are.
   uint64_t pending_generation = 0;
-  DiskPosition position;  // When this was recorded.
+  DiskPosition position;  // The follower has sent every entry up to it.
 };
 
 struct TargetDisk {

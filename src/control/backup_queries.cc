@@ -1,5 +1,7 @@
 #include "control/backup_queries.h"
 
+#include <absl/strings/numbers.h>
+
 #include "control/admin_conversions.h"
 #include "disk/catalog/groups.h"
 #include "disk/catalog/stream_table.h"
@@ -15,18 +17,16 @@ namespace {
 constexpr size_t max_concurrent_table_count = 32;
 constexpr size_t max_step_record_count = 500;
 constexpr const char* catalog_identity_key = "catalog_identity";
+constexpr const char* manifest_record_key_prefix = "backup_manifests/";
 
-// revision is current, and was read after the request had arrived.
+// Creates the identity, or replaces it if it has rewound_id.
 Task<Result<admin::CatalogIdentity>> update_catalog_identity(meta::NodeContext context,
-                                                             admin::ListHeads request,
-                                                             meta::Revision revision) {
+                                                             uint64_t rewound_id = 0) {
   const auto update = [&](meta::Versioned<admin::CatalogIdentity>& record) {
     admin::CatalogIdentity& identity = record.value;
-    const bool is_rewound = identity.id() == request.saved_catalog_id() &&
-                            get_value(revision) < request.saved_revision();
-    if (is_rewound) identity.set_rewound_id(identity.id());
-    if (is_rewound || identity.id() == 0)
-      identity.set_id(std::max<uint64_t>(context.runtime.get_random(), 1));
+    if (identity.id() != 0 && identity.id() != rewound_id) return Status();
+    identity.set_rewound_id(identity.id());
+    identity.set_id(std::max<uint64_t>(context.runtime.get_random(), 1));
     return Status();
   };
   VARVE_CO_ASSIGN_OR_RETURN(const auto record,
@@ -35,15 +35,13 @@ Task<Result<admin::CatalogIdentity>> update_catalog_identity(meta::NodeContext c
   co_return record.value;
 }
 
-Task<Result<admin::CatalogPage>> begin_listing(meta::NodeContext context,
-                                               admin::ListHeads request) {
+Task<Result<admin::CatalogPage>> begin_listing(meta::NodeContext context) {
   admin::CatalogPage page;
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision,
                             co_await disk::read_current_revision(context.meta));
   page.set_revision(get_value(revision));
   if (context.membership.has_version(meta::ClusterVersion::v4)) {
-    VARVE_CO_ASSIGN_OR_RETURN(*page.mutable_identity(),
-                              co_await update_catalog_identity(context, request, revision));
+    VARVE_CO_ASSIGN_OR_RETURN(*page.mutable_identity(), co_await update_catalog_identity(context));
   }
   for (const auto& [id, node] : context.membership.get_nodes()) {
     if (!node.is_removed() && !node.nbd_address().empty())
@@ -119,7 +117,7 @@ Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
   admin::CatalogPage& page = *response.mutable_catalog();
   page.set_revision(request.revision());
   if (request.revision() == 0) {
-    VARVE_CO_ASSIGN_OR_RETURN(page, co_await begin_listing(context, request));
+    VARVE_CO_ASSIGN_OR_RETURN(page, co_await begin_listing(context));
   }
   const meta::Revision revision{page.revision()};
   VARVE_CO_ASSIGN_OR_RETURN(const disk::StreamRecords streams,
@@ -158,6 +156,37 @@ Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
   } else {
     VARVE_CO_RETURN_IF_ERROR(status);
   }
+  co_return response;
+}
+
+Task<Result<admin::QueryResponse>> record_manifest(meta::NodeContext context,
+                                                   admin::RecordManifest request) {
+  const std::vector<std::string> keys{
+      fmt::format("{}{:016x}", manifest_record_key_prefix, request.backup_id()),
+      meta::forced_recovery_count_key};
+  admin::QueryResponse response;
+  const auto raise_number = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await attempt.read_many(keys));
+    VARVE_CO_ASSIGN_OR_RETURN(auto record,
+                              meta::parse_versioned<admin::ManifestRecord>(entries[0]));
+    // The administrator has confirmed what a forced recovery has lost, which can include the
+    // record.
+    uint32_t forced_count = 0;
+    const bool follows_forced_recovery =
+        absl::SimpleAtoi(entries[1].value, &forced_count) &&
+        meta::RecoveryCount{forced_count} >
+            meta::get_recovery_count(meta::Revision{request.saved_revision()});
+    response.set_is_catalog_rewound(record.value.number() < request.saved_number() &&
+                                    !follows_forced_recovery);
+    if (response.is_catalog_rewound() || record.value.number() >= request.number())
+      co_return Status();
+    record.value.set_number(request.number());
+    attempt.put_message(keys[0], record.value);
+    co_return Status();
+  };
+  VARVE_CO_RETURN_IF_ERROR(co_await meta::run_transaction(context.meta, {}, raise_number));
+  if (response.is_catalog_rewound() && context.membership.has_version(meta::ClusterVersion::v4))
+    VARVE_CO_RETURN_IF_ERROR(co_await update_catalog_identity(context, request.saved_catalog_id()));
   co_return response;
 }
 

@@ -9,10 +9,16 @@ namespace varve::control {
 
 // Lists the live and the sealed disks, and the images. The response has a warning if a backup must
 // not save it, but a restore may use it. Reads one table per stream, and nothing per disk. From
-// cluster version 4 on, the first page creates or replaces the CatalogIdentity.
+// cluster version 4 on, the first page creates the CatalogIdentity.
 Task<Result<admin::QueryResponse>> list_disk_heads(meta::NodeContext context,
                                                    store::ObjectStore& store,
                                                    admin::ListHeads request);
+
+// A backup calls it after it has read what a manifest saves, and before it writes that. So an etcd
+// whose record is below a written manifest lacks changes that may be saved, whatever its revision.
+// Then the CatalogIdentity is replaced, which stops the other shards too.
+Task<Result<admin::QueryResponse>> record_manifest(meta::NodeContext context,
+                                                   admin::RecordManifest request);
 
 // Selects the folded state of one disk, or a cut that includes the folded states of several. It
 // holds their writes only if no cut at a past time is exact.

@@ -152,6 +152,8 @@ Task<Result<admin::QueryResponse>> ControlPlane::run_query(admin::Query query) {
       co_return co_await run_project_query(context_.meta, std::move(query));
     case admin::Query::kListHeads:
       co_return co_await list_disk_heads(context_, history_.get_store(), query.list_heads());
+    case admin::Query::kRecordManifest:
+      co_return co_await record_manifest(context_, query.record_manifest());
     case admin::Query::kSelectCut:
       co_return co_await select_folded_cut(context_, disks_, history_, query.select_cut());
     case admin::Query::kReadImageDiff:

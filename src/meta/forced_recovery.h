@@ -10,6 +10,8 @@ namespace varve::meta {
 
 // Only the import of a forced recovery creates it, before any node uses that recovery count.
 inline constexpr const char* unconfirmed_recovery_key = "unconfirmed_recovery";
+// The RecoveryCount of the latest forced recovery, in decimal. Only from cluster version 4 on.
+inline constexpr const char* forced_recovery_count_key = "forced_recovery_count";
 
 // Returns kFailedPrecondition while the key exists. It reads nothing if known_revision, any
 // revision that meta has returned, shows that etcd has never been recovered.

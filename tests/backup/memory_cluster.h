@@ -66,7 +66,14 @@ class MemorySource : public Source {
     co_return disks.contains(description.id());
   }
 
-  Task<Result<SourceCatalog>> read_catalog(CatalogVersion /*saved_version*/) override {
+  Task<Result<bool>> record_manifest(format::Header last_header, uint64_t number) override {
+    uint64_t& recorded_number = manifest_numbers[last_header.settings().backup_id()];
+    if (recorded_number < last_header.recorded_number()) co_return false;
+    recorded_number = std::max(recorded_number, number);
+    co_return true;
+  }
+
+  Task<Result<SourceCatalog>> read_catalog() override {
     ++version.revision;
     SourceCatalog catalog{.project_list = project_list, .version = version};
     for (const auto& [id, disk] : disks) {
@@ -128,6 +135,7 @@ class MemorySource : public Source {
   }
 
   std::string cluster_id = "source";
+  std::map<uint64_t, uint64_t> manifest_numbers;  // By backup id.
   CatalogVersion version{.id = 1};
   WallTime start_time;
   Duration clock_offset{};

@@ -1,7 +1,6 @@
 #include "backup/backup_fixture.h"
 #include "base/parse.h"
 #include "runtime/combinators.h"
-#include "support/known_failure.h"
 #include "support/status_matchers.h"
 
 namespace varve::backup {
@@ -333,26 +332,45 @@ TEST(StandbyTest, OverwritesADiskOfAnEarlierReleaseUnlessTheBucketHasLostItsBloc
   }
 }
 
-// The number of writes of an interrupted update is not recorded.
+// The other writer changes a block that the update does not write. The second failure interrupts
+// the overwrite.
 TEST(StandbyTest, DetectsAnotherWriterDuringAnInterruptedUpdate) {
-  expect_known_failure("wrong contents", [] {
-    BackupFixture fixture;
-    MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
-    VARVE_RETURN_IF_ERROR(fixture.run_round());
-    Standby standby(fixture);
-    VARVE_RETURN_IF_ERROR(standby.update_disks());
-    fixture.write_block(disk, 1);
-    VARVE_RETURN_IF_ERROR(fixture.run_round());
-    fixture.bucket.should_fail = [](const std::string& key) {
-      return key.starts_with(pack_key_prefix);
-    };
-    standby.update_disks().IgnoreError();
-    fixture.bucket.should_fail = [](const std::string&) { return false; };
-    MemoryTarget::Disk& copy = standby.target.disks.begin()->second;
-    copy.contents[0] ^= 1;
-    ++copy.last_sequence;
-    return standby.promote_and_check();
+  expect_rule_is_necessary("backup.standby_overwrites_unknown_writes", "wrong contents", [] {
+    for (const bool fails_again : {false, true}) {
+      BackupFixture fixture;
+      MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+      VARVE_RETURN_IF_ERROR(fixture.run_round());
+      Standby standby(fixture);
+      VARVE_RETURN_IF_ERROR(standby.update_disks());
+      fixture.write_block(disk, 1);
+      VARVE_RETURN_IF_ERROR(fixture.run_round());
+      fixture.bucket.should_fail = [](const std::string& key) {
+        return key.starts_with(pack_key_prefix);
+      };
+      EXPECT_FALSE(standby.update_disks().ok());
+      MemoryTarget::Disk& copy = standby.target.disks.begin()->second;
+      copy.contents[0] ^= 1;
+      ++copy.last_sequence;
+      if (fails_again) EXPECT_FALSE(standby.update_disks().ok());
+      fixture.bucket.should_fail = [](const std::string&) { return false; };
+      VARVE_RETURN_IF_ERROR(standby.promote_and_check());
+    }
+    return Status();
   });
+}
+
+TEST(StandbyTest, OverwritesAnUnknownWriteToABlockThatNoExtentCovers) {
+  BackupFixture fixture;
+  MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+  ASSERT_OK(fixture.run_round());
+  fixture.source.add_state(disk, disk.states.back().contents + std::string(4 * block_size, '\0'));
+  ASSERT_OK(fixture.run_round());
+  Standby standby(fixture);
+  ASSERT_OK(standby.update_disks());
+  MemoryTarget::Disk& copy = standby.target.disks.begin()->second;
+  copy.progress.reset();
+  copy.contents[6 * block_size] ^= 1;
+  EXPECT_OK(standby.promote_and_check());
 }
 
 TEST(StandbyTest, ARepeatedPromotionRefusesAChangedDisk) {
@@ -386,6 +404,36 @@ TEST(StandbyTest, IsPromotedAfterAnInvalidManifest) {
     EXPECT_FALSE(fixture.run_round().ok());
     EXPECT_TRUE(fixture.read_header()->is_final());
   }
+}
+
+TEST(StandbyTest, APromotionAfterAnInvalidManifestKeepsTheNewerDisks) {
+  BackupFixture fixture;
+  MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+  fixture.add_filled_disk("unchanged", 4);
+  ASSERT_OK(fixture.run_round());
+  const std::string promoted_contents = disk.states.back().contents;
+  fixture.write_block(disk, 0);
+  const MemorySource::Disk& new_disk = fixture.add_filled_disk("new", 4);
+  ASSERT_OK(fixture.run_round());
+  Standby follower(fixture);
+  ASSERT_OK(follower.update_disks());
+  const std::string key = get_manifest_key(fixture.read_header()->number());
+  fixture.bucket.objects.erase(key);
+  fixture.bucket.add_version(key, Buffer::allocate_zeroed(4));
+
+  Repository repository(fixture.bucket, BackupFixture::key);
+  BackupState state;
+  ASSERT_OK(fixture.simulator.run(repository.commit_final_manifest(true)));
+  ASSERT_OK(fixture.simulator.run(repository.update_state(state)));
+  ASSERT_OK(fixture.simulator.run(
+      promote_standby(repository, follower.target, state, {}, /*keeps_newer_disks=*/true)));
+  EXPECT_TRUE(follower.target.disks.at("disk").contents == promoted_contents);
+  std::set<std::string> kept_contents;
+  for (const auto& [name, copy] : follower.target.disks) {
+    if (name != "disk" && name != "unchanged") kept_contents.insert(copy.contents);
+  }
+  EXPECT_TRUE(kept_contents ==
+              (std::set{disk.states.back().contents, new_disk.states.back().contents}));
 }
 
 TEST(StandbyTest, APromotionDuringARoundStopsTheWriter) {

@@ -34,14 +34,23 @@ TEST(SourceIdentityTest, RefusesAClusterThatIsDeployedAgain) {
   });
 }
 
-TEST(SourceIdentityTest, RefusesAnEarlierRevision) {
-  BackupFixture fixture;
-  MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
-  fixture.source.version.revision = 1000;
-  ASSERT_OK(fixture.run_round());
-  disk.states.pop_back();
-  fixture.source.version.revision = 10;
-  EXPECT_OK(check_round_is_refused(fixture, "before the saved revision"));
+TEST(SourceIdentityTest, RefusesAnOlderSnapshotOfEtcdAtAnyRevision) {
+  expect_rule_is_necessary("backup.source_has_recorded_manifest", "it was saved", [] {
+    for (const int64_t revision : {10, 2000}) {
+      BackupFixture fixture;
+      MemorySource::Disk& disk = fixture.add_filled_disk("disk", 4);
+      VARVE_RETURN_IF_ERROR(fixture.run_round());
+      const auto former_numbers = fixture.source.manifest_numbers;
+      fixture.write_block(disk, 0);
+      fixture.source.version.revision = 1000;
+      VARVE_RETURN_IF_ERROR(fixture.run_round());
+      disk.states.pop_back();
+      fixture.source.manifest_numbers = former_numbers;
+      fixture.source.version.revision = revision;
+      VARVE_RETURN_IF_ERROR(check_round_is_refused(fixture, "before the saved revision"));
+    }
+    return Status();
+  });
 }
 
 TEST(SourceIdentityTest, ContinuesAfterThePurgeOfAllDisksBeforeAnIdIsSaved) {

@@ -48,7 +48,8 @@ def test_cluster_that_is_deployed_again_replaces_no_point(server, tmp_path):
         assert cluster.run_json("backup", "promote", config)["disk_count"] == 1
 
 
-def test_salvaged_snapshot_of_etcd_replaces_no_point(server, tmp_path, cluster):
+@pytest.mark.parametrize("has_early_round", [True, False])
+def test_salvaged_snapshot_of_etcd_replaces_no_point(server, tmp_path, cluster, has_early_round):
     config = server.write_config(tmp_path / "backup.toml")
     members = cluster.get_status()["etcd_members"]
 
@@ -75,7 +76,8 @@ def test_salvaged_snapshot_of_etcd_replaces_no_point(server, tmp_path, cluster):
             assert result.returncode == 1
             return "before the saved revision" in result.stderr
 
-        wait_until(is_round_refused, "a round was refused")
+        if has_early_round:
+            wait_until(is_round_refused, "a round was refused")
         with ThreadPoolExecutor() as executor:
             list(executor.map(advance_revision, [400] * 4))
         wait_until(is_round_refused, "a round was refused at a later revision")

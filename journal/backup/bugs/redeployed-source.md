@@ -10,6 +10,8 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Fix.** From cluster version 4, etcd has a random catalog id, which a recovery keeps. Each header records it and the revision. A writer ends at a lower revision, and at another id unless the cluster has one of the saved disks, deleted ones included. A node that is shown a later revision than its own replaces the id, so the refusal outlasts the growth of the revision.
 
+The comparison of revisions was later [replaced](older-snapshot-passes-saved-revision.md).
+
 **Test.** `SourceIdentityTest`, `test_cluster_that_is_deployed_again_replaces_no_point`, `test_salvaged_snapshot_of_etcd_replaces_no_point`.
 
 **Cost.** One etcd key, read in each round.

@@ -13,7 +13,8 @@ constexpr uint64_t head_page_size = 8 * mebibyte;
 
 }  // namespace
 
-Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster, admin::ListHeads request) {
+Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster) {
+  admin::ListHeads request;
   request.set_page_bytes(head_page_size);
   admin::QueryResponse listing;
   while (true) {

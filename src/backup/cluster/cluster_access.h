@@ -17,7 +17,7 @@ struct ClusterAccess {
 
 // Returns all pages of control::list_disk_heads as one, and passes the addresses of the cluster's
 // nodes to cluster.admin.
-Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster, admin::ListHeads request = {});
+Task<Result<admin::QueryResponse>> list_heads(ClusterAccess cluster);
 
 // An NBD connection that continues on another server when its own fails. It repeats requests, so
 // overlapping writes must have equal contents.

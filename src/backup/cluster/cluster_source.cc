@@ -168,11 +168,20 @@ Task<Result<WallTime>> ClusterSource::read_cluster_time() {
   co_return make_time(time_ns);
 }
 
-Task<Result<SourceCatalog>> ClusterSource::read_catalog(CatalogVersion saved_version) {
-  admin::ListHeads request;
-  request.set_saved_catalog_id(saved_version.id);
-  request.set_saved_revision(saved_version.revision);
-  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_heads(cluster_, request));
+Task<Result<bool>> ClusterSource::record_manifest(format::Header last_header, uint64_t number) {
+  admin::Query query;
+  admin::RecordManifest& request = *query.mutable_record_manifest();
+  request.set_backup_id(last_header.settings().backup_id());
+  request.set_number(number);
+  request.set_saved_number(last_header.recorded_number());
+  request.set_saved_catalog_id(last_header.catalog_id());
+  request.set_saved_revision(last_header.catalog_revision());
+  VARVE_CO_ASSIGN_OR_RETURN(const auto response, co_await cluster_.admin.run_query(query));
+  co_return !response.is_catalog_rewound();
+}
+
+Task<Result<SourceCatalog>> ClusterSource::read_catalog() {
+  VARVE_CO_ASSIGN_OR_RETURN(const auto listing, co_await list_heads(cluster_));
   if (!listing.warnings().empty()) co_return absl::FailedPreconditionError(listing.warnings(0));
   SourceCatalog catalog{
       .version = {listing.catalog().identity().id(), listing.catalog().revision()},

@@ -12,7 +12,8 @@ class ClusterSource : public Source {
 
   std::string get_cluster_id() const override { return cluster_.cluster_id; }
   Task<Result<WallTime>> read_cluster_time() override;
-  Task<Result<SourceCatalog>> read_catalog(CatalogVersion saved_version) override;
+  Task<Result<SourceCatalog>> read_catalog() override;
+  Task<Result<bool>> record_manifest(format::Header last_header, uint64_t number) override;
   Task<Result<bool>> has_existed_at(WallTime time) override;
   Task<Result<bool>> has_disk(format::Disk disk) override;
   Task<Result<uint64_t>> read_last_sequence(format::Disk disk) override;

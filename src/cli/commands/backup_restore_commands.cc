@@ -270,7 +270,8 @@ Task<Status> run_promote(Session& session, const PromoteArguments& arguments) {
   };
   const auto promote_shard = [&](uint32_t index) {
     return backup::promote_standby(*opened->get_shards()[index], target, states[index],
-                                   backup::list_images(states));
+                                   backup::list_images(states),
+                                   /*keeps_newer_disks=*/arguments.time.has_time_ns());
   };
   // A clone records its image if that exists. The second pass repeats an image that has failed.
   (co_await run_with_progress("Promoting images", apply_to_shards(*opened, plans, promote_images)))
