@@ -37,6 +37,8 @@ Generated by `scripts/index-journal`.
 | [One cut-off node let `reset-etcd` pass on a working etcd](bugs/cut-off-coordinator-passes-the-guard.md) | 2027-01-10 | fixed |
 | [A node without files joined an etcd that had started without its data](bugs/empty-node-joins-empty-etcd.md) | 2027-01-09 | fixed |
 | [The first upgraded node did not start although etcd had a quorum](bugs/first-upgraded-node-counts-removed-members.md) | 2027-01-09 | fixed |
+| [A forced recovery used the sequence numbers of lost writes again](bugs/forced-recovery-reuses-sequences.md) | 2027-01-10 | fixed |
+| [A forced recovery went on with an older journal after a node failed during it](bugs/forced-recovery-takes-an-older-journal.md) | 2027-01-10 | fixed |
 | [A plaintext cluster used another cluster's etcd, and dropped acknowledged writes](bugs/foreign-etcd-member.md) | 2027-01-09 | fixed |
 | [One frozen node has the times of its freeze refused for all disks](bugs/frozen-node-refuses-times.md) | 2027-01-09 | fixed |
 | [A full transaction was not guarded](bugs/full-transaction-is-unguarded.md) | 2027-01-09 | fixed |

@@ -20,6 +20,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A paused member of etcd does not stop commits. | `meta.journal_replaces_stalled_watch` | `meta`: `StalledWatchesAreReplaced` | [metadata-journal](decisions/metadata-journal.md) |
 | A recovery hears a node that has every journaled revision. | `meta.recovery_needs_all_but_two_nodes` | `meta`: `RecoveryWaitsForAllButTwoNodes` | [metadata-journal](decisions/metadata-journal.md) |
 | A forced recovery fences every attachment. | `disk.forced_recovery_fences_attachments` | `sim`: `ForcedRecoveryFencesEveryClient` | [forced-recovery](decisions/forced-recovery.md) |
+| No disk gains an entry after a forced recovery. | `disk.forced_recovery_seals_disks` | `sim`: `ForcedRecoveryReusesNoSequenceNumber` | [reused-sequences](bugs/forced-recovery-reuses-sequences.md) |
+| A clone with the name of a sealed disk begins after that disk's numbers. | `disk.clone_with_sealed_name_begins_later` | `sim`: `CloneWithTheNameOfASealedDiskReusesNoSequenceNumber` | [reused-sequences](bugs/forced-recovery-reuses-sequences.md) |
 | It suspends grants, tokens, expiry and collection until its confirmation. | `meta.forced_recovery_awaits_confirmation` | `sim`: `ForcedRecoverySuspendsCollectionUntilItIsConfirmed` | [forced-recovery](decisions/forced-recovery.md) |
 | | `meta.empty_node_counts_as_missing` | `meta`: `EmptyNodeCountsAsMissing` | [metadata-journal](decisions/metadata-journal.md) |
 | | `meta.recovery_takes_newest_journal` | `meta`: `RecoveryTakesTheNewestJournal` | [metadata-journal](decisions/metadata-journal.md) |

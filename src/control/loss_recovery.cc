@@ -2,6 +2,8 @@
 
 #include "base/parse.h"
 #include "control/grants.h"
+#include "disk/catalog/groups.h"
+#include "disk/catalog/snapshots.h"
 #include "gc/accepted_damage.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
@@ -35,9 +37,41 @@ Task<Status> remove_key(meta::MetaStore& meta, std::string key, const meta::Oper
   co_return (co_await meta::run_transaction(meta, {.guard = guard}, body)).status();
 }
 
-Task<Result<admin::ChangeResponse>> finish_recovery_clones(meta::MetaStore& meta,
+// Copies the grants of the sealed disk. A clone that continues its name and its numbering also
+// takes its group and its snapshots.
+Task<Status> transfer_references(meta::NodeContext context, const disk::RecoveryClone& clone,
+                                 const disk::DiskRecord& record,
+                                 const std::vector<admin::Grant>& grants,
+                                 const meta::OperationGuard& guard) {
+  meta::MetaStore& meta = context.meta;
+  const DiskId sealed_id{clone.sealed_disk_id()};
+  VARVE_CO_ASSIGN_OR_RETURN(const auto sealed,
+                            co_await disk::read_record<disk::DiskRecord>(
+                                meta, disk::get_disk_key(sealed_id), disk::ReadMode::current));
+  for (const admin::Grant& grant : grants) {
+    // The clone lacks the attachment whose detachment would remove such a grant.
+    const auto has_made_grant = [&](const disk::NamedAttachment& named) {
+      return named.has_made_grant() && named.host() == grant.client_name();
+    };
+    if (DiskId{grant.disk_id()} != sealed_id ||
+        std::ranges::any_of(sealed.value.named_attachments(), has_made_grant)) {
+      continue;
+    }
+    VARVE_CO_RETURN_IF_ERROR(co_await copy_grant(meta, grant, record, guard));
+  }
+  if (record.name() != clone.sealed_disk_name() ||
+      !context.membership.has_version(meta::ClusterVersion::v4)) {
+    co_return Status();
+  }
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disk::replace_group_member(meta, sealed_id, DiskId{record.id()}, guard));
+  co_return co_await disk::move_snapshots(meta, sealed_id, DiskId{record.id()}, guard);
+}
+
+Task<Result<admin::ChangeResponse>> finish_recovery_clones(meta::NodeContext context,
                                                            DiskAdminProxy disks, std::string suffix,
                                                            meta::OperationGuard guard) {
+  meta::MetaStore& meta = context.meta;
   VARVE_CO_ASSIGN_OR_RETURN(const auto clones, co_await disk::list_recovery_clones(meta));
   VARVE_CO_ASSIGN_OR_RETURN(const auto grants, co_await list_grants(meta));
   admin::ChangeResponse response;
@@ -54,10 +88,8 @@ Task<Result<admin::ChangeResponse>> finish_recovery_clones(meta::MetaStore& meta
                            sealed_name, record.status());
     }
     if (record->has_value()) {
-      for (const admin::Grant& grant : grants) {
-        if (grant.disk_id() != clone.sealed_disk_id()) continue;
-        VARVE_CO_RETURN_IF_ERROR(co_await copy_grant(meta, grant, **record, guard));
-      }
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await transfer_references(context, clone, **record, grants, guard));
       admin::RecoveredDisk& recovered_disk = *response.add_recovered_disks();
       recovered_disk.set_sealed_name(sealed_name);
       recovered_disk.set_clone_name((*record)->name());
@@ -83,7 +115,7 @@ Task<Result<admin::ChangeResponse>> accept_losses(meta::NodeContext context, Dis
   for (const uint64_t id : request.stream_ids()) stream_ids.push_back(StreamId{id});
   VARVE_CO_RETURN_IF_ERROR(co_await disks.call(&disk::DiskAdmin::accept_losses, stream_ids,
                                                request.are_hosts_off(), guard));
-  co_return co_await finish_recovery_clones(context.meta, disks, suffix, guard);
+  co_return co_await finish_recovery_clones(context, disks, suffix, guard);
 }
 
 Task<Result<admin::ChangeResponse>> accept_damage(meta::NodeContext context, DiskAdminProxy disks,

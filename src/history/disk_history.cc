@@ -244,7 +244,7 @@ std::optional<MergePlan> DiskHistory::plan_merge(const ImagePredicate& is_image_
 
 Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoint,
                                     meta::ClusterTime now, store::ObjectWriter& writer,
-                                    DiskId image_id) {
+                                    DiskId image_id, SequenceNumber first_sequence) {
   if (checkpoint.size_bytes > max_disk_size) {
     co_return make_error(StatusCode::kInvalidArgument, "size_bytes={} exceeds max_disk_size={}",
                          checkpoint.size_bytes, max_disk_size);
@@ -254,6 +254,7 @@ Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoi
   }
   DiskHead head;
   head.size_bytes = checkpoint.size_bytes;
+  head.open_interval.start.sequence = first_sequence;
   head.open_interval.start.timestamp = now.wall_time;
   head.open_interval.checkpoint = std::move(checkpoint);
   head.set_last_position(head.open_interval.start);

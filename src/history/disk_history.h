@@ -73,10 +73,11 @@ class DiskHistory {
   BlockMap block_map_;
 };
 
-// Adds the head of a new disk or image whose sequence 0 is checkpoint, and returns its hash. For an
-// image, pass its image_id: that merges its newest layers, and marks all as shared with its clones.
+// Adds the head of a new disk or image whose first_sequence is checkpoint, and returns its hash.
+// For an image, pass its image_id: that merges its newest layers, and marks all as shared with its
+// clones.
 Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoint,
                                     meta::ClusterTime now, store::ObjectWriter& writer,
-                                    DiskId image_id = {});
+                                    DiskId image_id = {}, SequenceNumber first_sequence = {});
 
 }  // namespace varve::history

@@ -14,7 +14,8 @@ Task<Status> check_recovery_is_confirmed(MetaStore& meta, Revision known_revisio
   if (!entries.front().exists()) co_return Status();
   co_return absl::FailedPreconditionError(
       "a forced recovery of etcd may have undone changes, so grants, tokens, expiry and collection "
-      "are suspended; repeat those changes, and run `varve cluster recover --confirm`");
+      "are suspended; run `varve cluster accept-loss`, repeat those changes, and run `varve "
+      "cluster recover --confirm`");
 }
 
 Task<Status> confirm_recovery(MetaStore& meta, OperationGuard guard) {

@@ -218,6 +218,7 @@ def force_recovery(cluster, members, nodes):
     for number in numbers[2:]:
         cluster.start_node(number)
     assert process.wait(TIMEOUT) == 0
+    cluster.run("cluster", "accept-loss", "--yes", "--hosts-are-off", "--suffix", "")
     cluster.wait_until_healthy()
 
 

@@ -2,7 +2,6 @@
 
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
-#include "support/known_failure.h"
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 
@@ -41,6 +40,16 @@ class RecoveryCluster : public NodeCluster {
         return make_error(StatusCode::kDataLoss, "the byte at offset={} is wrong", offset);
     }
     return {};
+  }
+  Status apply_text_change(const std::string& text) {
+    admin::Change change;
+    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &change)) << text;
+    return run(apply_change(change), 2min);
+  }
+  admin::DiskDetails describe_disk(const std::string& name) {
+    admin::Query query;
+    query.set_describe_disk(name);
+    return run(get_admin().run_query(query), 2min).value().details();
   }
   Status collect_garbage() {
     admin::Query query;
@@ -217,40 +226,107 @@ Status accept_losses(RecoveryCluster& cluster) {
 
 // Without the rule, the client continues in about three of four seeds.
 TEST(EtcdRecoveryTest, ForcedRecoveryFencesEveryClient) {
-  expect_rule_is_necessary("disk.forced_recovery_fences_attachments", "continues", []() -> Status {
+  const auto check_fence = []() -> Status {
     for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(6); ++seed) {
       RecoveryCluster cluster(seed);
       VARVE_ASSIGN_OR_RETURN(const auto client, force_stale_recovery(cluster));
       if (cluster.write_block(*client, 3).ok())
         return absl::InternalError("a client continues on a disk that may lack its write");
       VARVE_RETURN_IF_ERROR(accept_losses(cluster));
+      if (cluster.write_block(*client, 3).ok())
+        return absl::InternalError("a client continues on the clone of its disk");
       VARVE_ASSIGN_OR_RETURN(const auto new_client, cluster.connect_to_disk("a"));
       VARVE_RETURN_IF_ERROR(cluster.check_blocks(*new_client, 1));
     }
     return {};
-  });
+  };
+  expect_rule_is_necessary("disk.forced_recovery_fences_attachments", "continues", check_fence);
+#ifdef VARVE_REMOVABLE_RULES
+  // Before cluster version 4, no disk is sealed.
+  const ScopedRuleRemoval removal("disk.forced_recovery_seals_disks");
+  EXPECT_OK(check_fence());
+#endif
 }
 
 // The recovery has lost the write with sequence 2, and no remaining node has evidence of it.
+Status check_lost_sequence_is_unused() {
+  for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(6); ++seed) {
+    RecoveryCluster cluster(seed);
+    VARVE_RETURN_IF_ERROR(force_stale_recovery(cluster).status());
+    VARVE_RETURN_IF_ERROR(accept_losses(cluster));
+    VARVE_ASSIGN_OR_RETURN(const auto client, cluster.connect_to_disk("a"));
+    for (const uint64_t index : {3, 4}) VARVE_RETURN_IF_ERROR(cluster.write_block(*client, index));
+    const auto reader = cluster.connect_to_disk("a@2");
+    if (reader.ok() && !cluster.check_blocks(**reader, 2).ok())
+      return absl::DataLossError("sequence=2 is used again");
+    VARVE_RETURN_IF_ERROR(cluster.check_blocks(*client, 1));
+  }
+  return {};
+}
+
 TEST(EtcdRecoveryTest, ForcedRecoveryReusesNoSequenceNumber) {
-  expect_known_failure("is used again", []() -> Status {
-    for (uint64_t seed = get_first_seed(); seed < get_first_seed() + 20; ++seed) {
-      RecoveryCluster cluster(seed);
-      admin::Query query;
-      query.set_describe_disk("a");
-      const auto read_disk = [&] {
-        return cluster.run(cluster.get_admin().run_query(query), 2min).value().details();
-      };
-      const uint64_t disk_id = read_disk().disk().id();
-      VARVE_RETURN_IF_ERROR(force_stale_recovery(cluster).status());
-      VARVE_RETURN_IF_ERROR(accept_losses(cluster));
-      VARVE_ASSIGN_OR_RETURN(const auto client, cluster.connect_to_disk("a"));
-      VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 3));
-      if (read_disk().disk().id() == disk_id && read_disk().last_sequence() == 2)
-        return absl::DataLossError("sequence=2 is used again");
+  expect_rule_is_necessary("disk.forced_recovery_seals_disks", "is used again",
+                           check_lost_sequence_is_unused);
+}
+
+TEST(EtcdRecoveryTest, CloneWithTheNameOfASealedDiskReusesNoSequenceNumber) {
+  expect_rule_is_necessary("disk.clone_with_sealed_name_begins_later", "is used again",
+                           check_lost_sequence_is_unused);
+}
+
+// "idle" has no owner, and "deleted" returns after the recovery.
+TEST(EtcdRecoveryTest, NoDiskGainsAnEntryBetweenAForcedRecoveryAndItsSealing) {
+  RecoveryCluster cluster(get_first_seed());
+  for (const char* name : {"idle", "deleted"}) ASSERT_OK(cluster.create_disk(name));
+  ASSERT_OK(cluster.apply_text_change("delete_disks { names: 'deleted' }"));
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(cluster.apply_text_change("undelete_disk: 'deleted'"));
+  for (const std::string name : {"a", "idle", "deleted"}) {
+    SCOPED_TRACE(name);
+    EXPECT_FALSE(cluster.connect_to_disk(name).ok());
+    for (const std::string& change :
+         {fmt::format("resize {{ name: '{}' size_bytes: 2097152 }}", name),
+          fmt::format("restore_in_place {{ version {{ name: '{}' point {{ sequence: 0 }} }} }}",
+                      name),
+          fmt::format("run_operation {{ operation_id: '{0}' request {{ restore_list {{ members {{ "
+                      "source_name: '{0}' sequence: 0 }} }} }} }}",
+                      name)}) {
+      EXPECT_THAT(cluster.apply_text_change(change).ToString(), testing::HasSubstr("accept-loss"));
     }
-    return {};
-  });
+  }
+  ASSERT_OK(accept_losses(cluster));
+  for (const char* name : {"a", "idle", "deleted"}) EXPECT_OK(cluster.connect_to_disk(name));
+}
+
+TEST(EtcdRecoveryTest, CloneWithTheNameOfASealedDiskTakesItsGroupAndSnapshots) {
+  RecoveryCluster cluster(get_first_seed());
+  ASSERT_OK(cluster.create_disk("b"));
+  auto client = cluster.connect_to_disk("b").value();
+  ASSERT_OK(cluster.write_block(*client, 0));
+  ASSERT_OK(cluster.apply_text_change("create_snapshot { name: 'old' version { name: 'b' } }"));
+  ASSERT_OK(cluster.write_block(*client, 1));
+  cluster.run(client->disconnect());
+  ASSERT_OK(
+      cluster.apply_text_change("change_group { action: CREATE name: 'vm' disk_names: 'b' }"));
+  const uint64_t sealed_id = cluster.describe_disk("b").disk().id();
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(accept_losses(cluster));
+  ASSERT_OK(cluster.apply_text_change("confirm_recovery {}"));
+  ASSERT_OK(cluster.collect_garbage());
+
+  admin::Query query;
+  query.set_list_groups("vm");
+  const auto groups = cluster.run(cluster.get_admin().run_query(query), 2min).value().groups();
+  EXPECT_EQ(groups[0].members(0).state(), admin::GroupMember::LIVE);
+  const auto reader = cluster.connect_to_disk(fmt::format("b:{:016x}@2", sealed_id));
+  ASSERT_OK(reader.status());
+  EXPECT_OK(cluster.check_blocks(**reader, 2));
+  ASSERT_OK(
+      cluster.apply_text_change("run_operation { operation_id: 'id' request { restore_list { "
+                                "members { source_name: 'b' snapshot: 'old' } } } }"));
+  client = cluster.connect_to_disk("b").value();
+  EXPECT_OK(cluster.check_blocks(*client, 1));
+  EXPECT_FALSE(cluster.check_blocks(*client, 2).ok());
 }
 
 TEST(EtcdRecoveryTest, ForcedRecoverySuspendsCollectionUntilItIsConfirmed) {
@@ -272,9 +348,7 @@ TEST(EtcdRecoveryTest, ForcedRecoverySuspendsCollectionUntilItIsConfirmed) {
 TEST(EtcdRecoveryTest, ForcedRecoverySuspendsExpiryUntilItIsConfirmed) {
   RecoveryCluster cluster(get_first_seed());
   const auto apply_change = [&](const std::string& text) {
-    admin::Change change;
-    EXPECT_TRUE(google::protobuf::TextFormat::ParseFromString(text, &change));
-    return cluster.run(cluster.apply_change(change), 2min);
+    return cluster.apply_text_change(text);
   };
   const auto write_blocks = [&]() -> Status {
     VARVE_ASSIGN_OR_RETURN(const auto client, cluster.connect_to_disk("b"));
@@ -283,8 +357,9 @@ TEST(EtcdRecoveryTest, ForcedRecoverySuspendsExpiryUntilItIsConfirmed) {
     cluster.run(client->disconnect());
     return {};
   };
+  std::vector<std::string> states{"b@snapshot:old"};
   const auto count_readable_states = [&] {
-    return std::ranges::count_if(std::array{"b@1", "b@snapshot:old"}, [&](const char* name) {
+    return std::ranges::count_if(states, [&](const std::string& name) {
       const auto client = cluster.connect_to_disk(name);
       if (client.ok()) cluster.run((*client)->disconnect());
       return client.ok();
@@ -295,17 +370,23 @@ TEST(EtcdRecoveryTest, ForcedRecoverySuspendsExpiryUntilItIsConfirmed) {
   ASSERT_OK(write_blocks());
   ASSERT_OK(apply_change("create_snapshot { name: 'old' version { name: 'b' } }"));
   ASSERT_OK(apply_change("delete_snapshot { name: 'old' disk_name: 'b' }"));
+  states.push_back(fmt::format("b:{:016x}@1", cluster.describe_disk("b").disk().id()));
   ASSERT_OK(force_stale_recovery(cluster).status());
   ASSERT_OK(accept_losses(cluster));
+  ASSERT_OK(write_blocks());
+  const uint64_t sequence = cluster.describe_disk("b").last_sequence();
+  states.push_back(fmt::format("b@{}", sequence - 1));
   cluster.run_for(11min);
-  ASSERT_OK(
-      apply_change("run_operation { operation_id: 'id' request { restore_list { members { "
-                   "source_name: 'b' sequence: 2 } } } }"));
-  ASSERT_OK(apply_change("restore_in_place { version { name: 'b' point { sequence: 2 } } }"));
+  ASSERT_OK(apply_change(
+      fmt::format("run_operation {{ operation_id: 'id' request {{ restore_list {{ members {{ "
+                  "source_name: 'b' sequence: {} }} }} }} }}",
+                  sequence)));
+  ASSERT_OK(apply_change(fmt::format(
+      "restore_in_place {{ version {{ name: 'b' point {{ sequence: {} }} }} }}", sequence)));
   ASSERT_OK(write_blocks());
   const auto client = cluster.connect_to_disk("b").value();  // Its owner keeps the disk.
   cluster.run_for(30s);
-  ASSERT_EQ(count_readable_states(), 2);
+  ASSERT_EQ(count_readable_states(), 3);
   ASSERT_OK(apply_change("confirm_recovery {}"));
   cluster.run_for(30s);
   ASSERT_OK(cluster.collect_garbage());

@@ -13,4 +13,4 @@ A holder syncs its position to a third file before it acknowledges, and counts a
 
 **Tests.** `RecoveryUndoesNoConfirmedDrainOrRemoval`, `NodeConfirmsItsOwnRemoval`, `NodeThatHasLostItsLastFramesCountsAsMissing` and `BitFlipYieldsAnEarlierStateAndIsReported`.
 
-**Cost.** Each frame takes two syncs instead of one, which every change of etcd waits for; not measured. No read or write of a client does.
+**Cost.** Each frame takes two syncs instead of one, which every change of etcd waits for; not measured. No read or write of a client does. The two syncs [now run concurrently](../decisions/one-sync-per-frame.md).

@@ -29,7 +29,7 @@ The first test expected every stale disk to open at an earlier write. But a log 
 
 A later review asked again for unique sequence numbers. The lost changes can include the acquisition of any disk, and the missing nodes can have had every copy of its log, so no evidence selects fewer than all disks.
 Sealing all would make each a deleted disk, take it out of its group, and start its clone's history anew under the same name, where `web@5` then denotes another state for every disk instead of only after a lost tail.
-Skipping sequence numbers would break their gaplessness. Neither was built. `ForcedRecoveryReusesNoSequenceNumber` is expected to fail.
+Skipping sequence numbers would break their gaplessness. Neither was built then. [Sealing was built later](../bugs/forced-recovery-reuses-sequences.md), with answers to most of these objections.
 
 ## What remains
 

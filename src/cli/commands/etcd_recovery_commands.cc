@@ -214,7 +214,8 @@ std::string describe_possible_loss(const meta::RecoverResponse& response) {
       "The missing nodes [{}] may have had later changes. These can be lost:\n"
       "- the last changes of disks, snapshots, projects and nodes;\n"
       "- the last revocations of grants and tokens;\n"
-      "- the last acknowledged writes of any disk, whose sequence numbers are then used again.",
+      "- the last acknowledged writes of any disk, so `varve cluster accept-loss` then replaces "
+      "each disk with a clone.",
       source.node_id(), get_etcd_revision(source), get_etcd_revision(seen),
       seen.recovery_count() == source.recovery_count() ? "" : " after a later recovery",
       fmt::join(response.excess_missing_node_ids(), ", "));
@@ -263,7 +264,8 @@ Task<Status> run_recover(Session& session, const RecoverArguments& arguments) {
         "\n{}\n{}", describe_possible_loss(response),
         arguments.is_confirmed
             ? text +
-                  "\nEvery attachment is fenced. Grants, tokens, expiry and collection are "
+                  "\nEvery attachment is fenced, and the disks wait for `varve cluster "
+                  "accept-loss`. Grants, tokens, expiry and collection are "
                   "suspended until `varve cluster recover --confirm`."
             : "\nPower off the missing nodes and the former etcd members first. --force --yes then "
               "rebuilds etcd, restarts the nodes, and fences every attachment.");

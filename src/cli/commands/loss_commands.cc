@@ -32,9 +32,12 @@ Task<Status> run_accept_loss(Session& session, const AcceptLossArguments& argume
     names.insert(stream.disk_names().begin(), stream.disk_names().end());
     if (!arguments.are_hosts_off) delay = std::max(delay, Duration(stream.writer_delay_ns()));
   }
+  // The id 0 stands for a forced recovery of etcd.
+  const auto stream_count =
+      std::ranges::count_if(request.stream_ids(), [](uint64_t id) { return id != 0; });
   const std::string wait_text = fmt::format(
       "waits {} s for a server that may be cut off, unless --hosts-are-off is given", delay / 1s);
-  Json result{{"lost_streams", listing.lost_streams_size()},
+  Json result{{"lost_streams", stream_count},
               {"disks", names},
               {"accepted", arguments.is_confirmed},
               {"wait_seconds", delay / 1s},
@@ -53,7 +56,7 @@ Task<Status> run_accept_loss(Session& session, const AcceptLossArguments& argume
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await run_with_progress("Accepting the loss", session.admin.apply_change(change)));
-    text = fmt::format("Ended {} log streams", listing.lost_streams_size());
+    text = fmt::format("Ended {} log streams", stream_count);
     for (const admin::RecoveredDisk& disk : response.recovered_disks()) {
       result["recovered_disks"].push_back(
           {{"name", disk.clone_name()}, {"sealed_name", disk.sealed_name()}});

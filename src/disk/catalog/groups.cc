@@ -268,6 +268,27 @@ Task<Status> remove_group_members(meta::MetaStore& meta, std::string name,
   co_return co_await change_group(meta, name, guard, remove);
 }
 
+Task<Status> replace_group_member(meta::MetaStore& meta, DiskId former_id, DiskId id,
+                                  meta::OperationGuard guard) {
+  const std::vector<std::string> keys{get_member_key(get_value(former_id)),
+                                      get_member_key(get_value(id))};
+  const auto replace = [&](meta::Attempt& attempt) -> Task<Status> {
+    VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await attempt.read_many(keys));
+    if (!entries[0].exists() || entries[1].exists()) co_return Status();
+    const std::string group_key = get_group_key(entries[0].value);
+    VARVE_CO_ASSIGN_OR_RETURN(VersionedGroup group,
+                              co_await attempt.read_message<GroupRecord>(group_key));
+    for (GroupRecord::Member& member : *group.value.mutable_members()) {
+      if (DiskId{member.disk_id()} == former_id) member.set_disk_id(get_value(id));
+    }
+    attempt.remove(keys[0]);
+    attempt.put(keys[1], entries[0].value);
+    attempt.put_message(group_key, group.value);
+    co_return Status();
+  };
+  co_return (co_await meta::run_transaction(meta, {.guard = std::move(guard)}, replace)).status();
+}
+
 Task<Status> delete_group(meta::MetaStore& meta, std::string name, meta::OperationGuard guard) {
   const auto remove = [&](meta::Attempt& attempt, VersionedGroup group) -> Task<Status> {
     if (!group.exists())

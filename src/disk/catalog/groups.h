@@ -53,6 +53,9 @@ Task<Status> remove_group_members(meta::MetaStore& meta, std::string name,
 Task<Status> set_group_members(meta::MetaStore& meta, std::string name,
                                std::vector<std::string> disk_names,
                                meta::OperationGuard guard = {});
+// Both disks have the same name. Has no effect unless only the former one is in a group.
+Task<Status> replace_group_member(meta::MetaStore& meta, DiskId former_id, DiskId id,
+                                  meta::OperationGuard guard);
 Task<Status> delete_group(meta::MetaStore& meta, std::string name, meta::OperationGuard guard = {});
 // Returns kAlreadyExists if a group has name.
 Task<Status> check_group_is_absent(meta::MetaStore& meta, std::string name);

@@ -118,6 +118,33 @@ Task<Status> delete_snapshot(meta::MetaStore& meta, DiskId disk_id, std::string 
       .status();
 }
 
+Task<Status> move_snapshots(meta::MetaStore& meta, DiskId source_id, DiskId target_id,
+                            meta::OperationGuard guard) {
+  const std::string prefix = get_snapshot_key(source_id, "");
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
+  VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult listing, co_await meta.list(prefix, revision));
+  for (const meta::KeyValue& entry : listing.entries) {
+    const std::vector<std::string> keys{
+        entry.key, get_snapshot_key(target_id, entry.key.substr(prefix.size())),
+        get_disk_key(source_id), get_disk_key(target_id)};
+    const auto move_record = [&](meta::Attempt& attempt) -> Task<Status> {
+      VARVE_CO_ASSIGN_OR_RETURN(const auto entries, co_await attempt.read_many(keys));
+      // The snapshots of a removed disk are no roots, so their objects may be gone.
+      if (!entries[0].exists() || entries[1].exists() || !entries[2].exists() ||
+          !entries[3].exists()) {
+        co_return Status();
+      }
+      VARVE_CO_ASSIGN_OR_RETURN(auto snapshot, meta::parse_versioned<SnapshotRecord>(entries[0]));
+      snapshot.value.set_disk_id(get_value(target_id));
+      attempt.remove(keys[0]);
+      attempt.put_message(keys[1], snapshot.value);
+      co_return Status();
+    };
+    VARVE_CO_RETURN_IF_ERROR(co_await meta::run_transaction(meta, {.guard = guard}, move_record));
+  }
+  co_return Status();
+}
+
 Task<Status> remove_expired_snapshots(meta::MetaStore& meta, meta::ClusterTime now) {
   VARVE_CO_ASSIGN_OR_RETURN(const meta::Revision revision, co_await read_current_revision(meta));
   VARVE_CO_ASSIGN_OR_RETURN(const meta::ListResult snapshots,

@@ -28,4 +28,9 @@ Task<Status> delete_snapshot(meta::MetaStore& meta, DiskId disk_id, std::string 
 // whose disk has no record.
 Task<Status> remove_expired_snapshots(meta::MetaStore& meta, meta::ClusterTime now);
 
+// Moves each snapshot whose name the target lacks. Both disks have the same name, and the target's
+// history begins after the source's last sequence.
+Task<Status> move_snapshots(meta::MetaStore& meta, DiskId source_id, DiskId target_id,
+                            meta::OperationGuard guard);
+
 }  // namespace varve::disk

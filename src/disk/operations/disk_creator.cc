@@ -48,6 +48,7 @@ struct DiskCreator::Creation {
   VersionedProject project = {};
   meta::KeyValue reservation = {};
   meta::KeyValue last_removal = {};
+  SequenceNumber first_sequence{};
 };
 
 Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationGuard guard) {
@@ -98,7 +99,8 @@ Task<Status> DiskCreator::write_head(Creation& creation, history::Checkpoint che
   VARVE_CO_ASSIGN_OR_RETURN(
       const Hash head_hash,
       co_await history::create_disk_head(context_.history, std::move(checkpoint), now, writer,
-                                         DiskId{record.is_image() ? record.id() : 0}));
+                                         DiskId{record.is_image() ? record.id() : 0},
+                                         creation.first_sequence));
   record.set_head(serialize_hash(head_hash));
   VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
   VARVE_CO_ASSIGN_OR_RETURN(creation.last_removal, co_await context_.meta.get(last_removal_key));
@@ -122,6 +124,11 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
   VARVE_CO_ASSIGN_OR_RETURN(const ResolvedVersion version,
                             co_await server_.resolve_version(origin.value, source->point));
   inherit_from_source(creation.record, origin.value);
+  if (disk.sequence_offset != 0) {
+    creation.first_sequence = SequenceNumber{get_value(version.sequence) + disk.sequence_offset};
+    // The history quota then compares no totals of the source's snapshots with those of the clone.
+    creation.record.set_last_restore_sequence(get_value(creation.first_sequence));
+  }
   // The staging disk of an import has the image's share of the quota.
   disk.replaces_source |= disk.is_image && origin.value.is_temporary() &&
                           get_project_name(origin.value.name()) == get_project_name(disk.name);

@@ -23,6 +23,8 @@ struct NewDisk {
   bool replaces_source = false;   // Then it does not count against its project's quota once more.
   uint64_t clone_size_bytes = 0;  // Zero selects the size of the source.
   std::optional<Restoration> restoration = {};
+  // If not zero, the clone's first sequence exceeds that of its source by this, instead of being 0.
+  uint64_t sequence_offset = 0;
 };
 
 Status check_disk_size(uint64_t size_bytes);

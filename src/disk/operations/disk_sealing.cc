@@ -1,11 +1,29 @@
 #include "disk/operations/disk_sealing.h"
 
+#include "base/safety_rule.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/labels.h"
 #include "disk/catalog/snapshots.h"
+#include "meta/recovery_count.h"
 #include "meta/transaction_runner.h"
 
 namespace varve::disk {
+namespace {
+
+// NAME@N must not denote another state than before, so a clone that takes the name begins after
+// every number that the sealed disk can have used. A forced recovery may also have lost such a
+// clone.
+uint64_t get_sequence_offset(const ServerContext& context) {
+  constexpr uint64_t max_lost_entry_count = 1'000'000'000'000;
+  if (!context.membership.has_version(meta::ClusterVersion::v4) ||
+      !is_rule_enforced("disk.clone_with_sealed_name_begins_later")) {
+    return 0;
+  }
+  const meta::RecoveryCount count = meta::get_recovery_count(context.membership.get_revision());
+  return max_lost_entry_count * (get_value(count) + 1);
+}
+
+}  // namespace
 
 std::string get_recovery_clone_key(DiskId sealed_disk_id) {
   return fmt::format("{}{:016x}", recovery_clone_key_prefix, sealed_disk_id);
@@ -74,6 +92,7 @@ Task<Result<std::optional<DiskRecord>>> create_recovery_clone(ServerContext& con
       .source = DiskVersion{format_qualified_name(sealed.value.name(), sealed.value.id()), {}},
       .id = DiskId{clone.clone_id()},
       .replaces_source = true};
+  if (disk.name == sealed.value.name()) disk.sequence_offset = get_sequence_offset(context);
   LabelChange change;
   Label& label = *change.mutable_added_label_list()->add_labels();
   label.set_key(sealed_disk_label_key);

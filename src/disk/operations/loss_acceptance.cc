@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/safety_rule.h"
+#include "disk/catalog/forced_revocation.h"
 #include "disk/catalog/intents.h"
 #include "disk/catalog/retry.h"
 #include "disk/catalog/snapshots.h"
@@ -52,6 +53,17 @@ Task<Status> seal_disks_of_stream(ServerContext& context, StreamId id, meta::Ope
         if (owner != catalog.streams.end() && !owner->second.value.is_fenced())
           co_return absl::AbortedError("the disk has a new owner");
         co_return co_await seal_disk(context, disk, id, guard);
+      });
+}
+
+// None of them has a running owner, since the recovery has restarted every node.
+Task<Status> seal_recovered_disks(ServerContext& context, meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(CatalogSnapshot catalog, co_await read_catalog(context.meta));
+  std::erase_if(catalog.disks,
+                [](const VersionedDisk& disk) { return !is_sealing_due(disk.value); });
+  co_return co_await attempt_each_concurrently(
+      catalog.disks.size(), max_concurrent_disk_count, [&](size_t index) {
+        return seal_disk(context, catalog.disks[index], forced_recovery_stream_id, guard);
       });
 }
 
@@ -269,6 +281,11 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
     }
     if (!lost_stream.disk_names.empty()) streams.push_back(std::move(lost_stream));
   }
+  LostStream recovered{.id = forced_recovery_stream_id};
+  for (const auto& [record, revision] : catalog.disks) {
+    if (is_sealing_due(record)) recovered.disk_names.push_back(record.name());
+  }
+  if (!recovered.disk_names.empty()) streams.push_back(std::move(recovered));
   VARVE_CO_ASSIGN_OR_RETURN(const auto clones, co_await list_recovery_clones(context.meta));
   for (const RecoveryClone& clone : clones) {
     const StreamId id{clone.stream_id()};
@@ -283,6 +300,7 @@ Task<Result<std::vector<LostStream>>> find_lost_streams(ServerContext& context) 
 
 Task<Status> end_lost_streams(ServerContext& context, std::vector<StreamId> ids, bool are_hosts_off,
                               meta::OperationGuard guard) {
+  const bool seals_recovered_disks = std::erase(ids, forced_recovery_stream_id) > 0;
   std::set<StreamId> stopped_ids(ids.begin(), ids.end());
   if (!are_hosts_off && is_rule_enforced("disk.accepted_loss_waits_for_writer")) {
     VARVE_CO_ASSIGN_OR_RETURN(stopped_ids, co_await wait_for_writers(context, ids));
@@ -292,7 +310,9 @@ Task<Status> end_lost_streams(ServerContext& context, std::vector<StreamId> ids,
         context.options.operation_timeout,
         [&](bool) { return try_end_lost_stream(context, id, stopped_ids.contains(id), guard); }));
   }
-  co_return Status();
+  if (!seals_recovered_disks) co_return Status();
+  co_return co_await retry_with_backoff(context.options.operation_timeout,
+                                        [&](bool) { return seal_recovered_disks(context, guard); });
 }
 
 Task<Result<bool>> discard_disk_with_lost_head(ServerContext& context, DiskId id,

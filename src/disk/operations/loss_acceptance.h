@@ -7,6 +7,10 @@
 // What an administrator can give up after the cluster has lost more than two nodes.
 namespace varve::disk {
 
+// Stands for the streams that a forced recovery of etcd may have lost without a trace. Any disk
+// that existed before that recovery may have entries in them.
+inline constexpr StreamId forced_recovery_stream_id{};
+
 // A stream of which acknowledged entries may have no copy left, or whose sealed disks still lack
 // their clones.
 struct LostStream {

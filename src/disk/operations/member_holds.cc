@@ -1,6 +1,7 @@
 #include "disk/operations/member_holds.h"
 
 #include "base/safety_rule.h"
+#include "disk/catalog/forced_revocation.h"
 #include "disk/catalog/retry.h"
 #include "disk/operations/disk_deletion.h"
 #include "runtime/combinators.h"
@@ -87,6 +88,7 @@ Task<Status> MemberHolds::try_hold_disk(OperationHold hold, const DiskRecord& ta
   if (!disk.exists() || disk.value.is_deleted())
     co_return make_error(StatusCode::kNotFound, "'{}' has been deleted", target.name());
   if (disk.value.hold().operation_id() == operation_id_) co_return Status();
+  VARVE_CO_RETURN_IF_ERROR(check_sealing_is_not_due(disk.value));
   if (disk.value.has_hold())
     VARVE_CO_RETURN_IF_ERROR(co_await wait_for_later_operation(disk.value.hold(), target.name()));
 

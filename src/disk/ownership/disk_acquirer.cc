@@ -4,6 +4,7 @@
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
+#include "disk/catalog/forced_revocation.h"
 #include "disk/fold/stored_entries.h"
 #include "disk/protocol/owner_protocol.h"
 #include "disk/state/attachment_rules.h"
@@ -164,6 +165,7 @@ Task<NodeId> DiskAcquirer::select_successor(const OwnedDisk& disk, StreamId fail
 
 Task<Result<NodeId>> DiskAcquirer::load_and_acquire(std::shared_ptr<OwnedStream> stream,
                                                     VersionedDisk record, bool may_decline) {
+  VARVE_CO_RETURN_IF_ERROR(check_sealing_is_not_due(record.value));
   const StreamId failed_stream_id{record.value.is_handed_over() ? 0
                                                                 : record.value.owner_stream_id()};
   VARVE_CO_ASSIGN_OR_RETURN(record.value, co_await holds_.resolve_hold(std::move(record.value)));

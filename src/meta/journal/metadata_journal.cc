@@ -181,7 +181,13 @@ Task<Result<JournalDescription>> MetadataJournal::handle_describe(DescribeJourna
   description.set_revision(get_value(contents.position.revision));
   description.set_key_count(contents.keys.entries_size());
   for (const JournalEntry& entry : contents.keys.entries()) {
-    if (!entry.key().starts_with(node_key_prefix) || entry.key() == cluster_version_key) continue;
+    if (entry.key() == cluster_version_key) {
+      const KeyValue version{entry.key(), entry.value(), Revision{entry.revision()}};
+      VARVE_CO_ASSIGN_OR_RETURN(const VersionRecord record, parse_version_record(version));
+      description.set_cluster_version(get_value(record.version));
+      continue;
+    }
+    if (!entry.key().starts_with(node_key_prefix)) continue;
     VARVE_CO_ASSIGN_OR_RETURN(*description.add_nodes(),
                               parse_message<NodeRecord>(to_bytes(entry.value())));
   }

@@ -56,10 +56,17 @@ class RecoveryCoordinator {
     VARVE_CO_ASSIGN_OR_RETURN(
         const RecoveryCount count,
         co_await run_on_new_etcd(reserve_recovery_count(services_.record_store, known_count)));
+    const bool was_lossless = !may_lose_changes(plan);
+    const JournalPosition planned_position = get_position(*find_newest_journal(journals_));
     co_await collect_journals(count);
     plan = plan_recovery(request_, journals_);
     if (!plan.refusal().empty()) co_return plan;
     const JournalDescription& source = *find_newest_journal(journals_);
+    if (may_lose_changes(plan) && (was_lossless || get_position(source) < planned_position)) {
+      co_return absl::AbortedError(
+          "a node has stopped responding during the recovery, which could then lose more changes; "
+          "repeat this command");
+    }
     spdlog::warn("event=etcd_recovery recovery_count={} source_node_id={} revision={} key_count={}",
                  count, source.node_id(), source.revision(), source.key_count());
     if (!is_rule_enforced("meta.recovery_is_published_last"))
@@ -125,6 +132,7 @@ class RecoveryCoordinator {
   Task<Status> import_keys(const JournalDescription& source, RecoveryCount count, bool is_forced) {
     VARVE_CO_ASSIGN_OR_RETURN(const std::unique_ptr<MetaStore> store,
                               services_.create_recovered_store(count));
+    const ClusterVersion version{source.cluster_version()};
     ReadJournalRequest request;
     request.set_recovery_count(source.recovery_count());
     request.set_revision(source.revision());
@@ -138,10 +146,10 @@ class RecoveryCoordinator {
       TransactionBudget budget;
       for (const JournalEntry& entry : page.entries()) {
         if (entry.key() == import_progress_key) continue;
-        VARVE_CO_ASSIGN_OR_RETURN(std::string value,
-                                  is_forced && services_.revoke_attachments
-                                      ? services_.revoke_attachments(entry.key(), entry.value())
-                                      : entry.value());
+        VARVE_CO_ASSIGN_OR_RETURN(std::string value, is_forced && services_.revoke_attachments
+                                                         ? services_.revoke_attachments(
+                                                               entry.key(), entry.value(), version)
+                                                         : entry.value());
         while (!budget.try_add_mutation(entry.key(), value.size())) {
           VARVE_CO_RETURN_IF_ERROR(co_await commit_keys(*store, std::exchange(transaction, {})));
           budget = {};
@@ -153,6 +161,8 @@ class RecoveryCoordinator {
     }
     Transaction suspension;
     if (is_forced) suspension.mutations.push_back({unconfirmed_recovery_key, "1"});
+    if (is_forced && version >= ClusterVersion::v4)
+      suspension.mutations.push_back({forced_recovery_count_key, fmt::to_string(count)});
     co_return co_await commit_keys(*store, std::move(suspension));
   }
 

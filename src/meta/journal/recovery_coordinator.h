@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "meta/cluster/cluster_version.h"
 #include "meta/journal/journal_protocol.h"
 #include "rpc/rpc_client.h"
 
@@ -11,8 +12,8 @@ namespace varve::meta {
 using RecoveredStoreFactory = std::function<Result<std::unique_ptr<MetaStore>>(RecoveryCount)>;
 
 // Returns the value that a forced recovery imports for key, with any attachments revoked.
-using AttachmentRevoker =
-    std::function<Result<std::string>(const std::string& key, const std::string& value)>;
+using AttachmentRevoker = std::function<Result<std::string>(
+    const std::string& key, const std::string& value, ClusterVersion journal_version)>;
 
 struct RecoveryServices {
   rpc::RpcClient& rpc;

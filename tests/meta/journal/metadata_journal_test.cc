@@ -143,9 +143,10 @@ class JournalCluster : public simulator::Simulator {
   }
 
   // The driver coordinates, so that any node may fail. A refusal is kFailedPrecondition.
-  Result<RecoverResponse> recover(Duration timeout = 2min) {
+  Result<RecoverResponse> recover(Duration timeout = 2min, bool is_forced = false) {
     RecoverRequest request;
     request.set_is_confirmed(true);
+    request.set_is_forced(is_forced);
     for (const auto& [id, record] : records_)
       (*request.mutable_control_addresses())[id] = record.control_address();
     const Host& host = get_driver().get_host();
@@ -336,6 +337,25 @@ TEST(MetadataJournalTest, NodeThatHasLostItsLastFramesCountsAsMissing) {
         VARVE_RETURN_IF_ERROR(cluster.recover());
         return cluster.check_key_exists("new");
       });
+}
+
+// Node 3 has the newest journal, and fails between its description and its seal.
+TEST(MetadataJournalTest, ForcedRecoveryTakesNoOlderJournalThanItHasSeen) {
+  JournalCluster cluster;
+  cluster.block_streams({1, 2});
+  ASSERT_OK(cluster.put(1, "new", "value"));
+  cluster.kill_nodes({4, 5});
+  cluster.get_etcd().lose_data();
+  cluster.get_etcd().set_commit_hook([&](const Host& host, const Transaction&) {
+    if (&host == &cluster.get_driver().get_host()) cluster.kill_nodes({3});
+    return simulator::CommitFault::none;
+  });
+  EXPECT_TRUE(absl::IsAborted(cluster.recover(2min, /*is_forced=*/true).status()));
+  cluster.get_etcd().set_commit_hook({});
+  cluster.start_node(3);
+  cluster.run_for(1s);
+  ASSERT_OK(cluster.recover(2min, /*is_forced=*/true));
+  EXPECT_OK(cluster.check_key_exists("new"));
 }
 
 TEST(MetadataJournalTest, HolderReportsUnwritableFilesUntilTheyWork) {
