@@ -92,6 +92,7 @@ Generated by `scripts/index-journal`.
 | [A reverted line of `restore-many` left a running client fenced](bugs/reverted-line-leaves-client-fenced.md) | 2027-01-09 | fixed |
 | [The health stayed `ok` when a node restarted without the role `log`](bugs/role-removed-unnoticed.md) | 2027-01-09 | fixed |
 | [`cluster audit --settle` denied a change whose record had been trimmed](bugs/settle-denies-trimmed-change.md) | 2027-01-09 | fixed |
+| [One stalled disk blocked every request of `cinder-volume`](bugs/stalled-disk-blocks-cinder.md) | 2027-01-10 | fixed |
 | [A node dropped the role `store` while it held fragments](bugs/store-role-dropped-with-fragments.md) | 2027-01-09 | fixed |
 | [A successful response had made-up zeros, or lacked the new export names](bugs/success-with-empty-result.md) | 2027-01-10 | fixed |
 | [A suspended restore command restored again a day later](bugs/suspended-command-restores-again.md) | 2027-01-10 | fixed |

@@ -231,6 +231,8 @@ def test_forced_recovery_suspends_grants_until_it_is_confirmed():
         cluster.run("client", "grant", "host", "web")
         with cluster.open_nbd(bundle, "web") as disk:
             disk.pwrite(contents, 0)
+        cluster.create_disk("attached", MEBIBYTE)
+        cluster.run("disk", "attach", "attached", "--host", "host")
         force_recovery(cluster, members, nodes)
 
         assert any("recover --confirm" in warning for warning in cluster.get_status()["warnings"])
@@ -240,6 +242,9 @@ def test_forced_recovery_suspends_grants_until_it_is_confirmed():
         cluster.run("cluster", "recover", "--confirm")
         with cluster.open_nbd(bundle, "web") as disk:
             assert disk.pread(MEBIBYTE, 0) == contents
+        # The grant that the attachment has made does not outlast it.
+        with pytest.raises(nbd.Error, match="policy"), cluster.open_nbd(bundle, "attached"):
+            pass
         cluster.run("cluster", "gc")
 
 

@@ -3,9 +3,13 @@ the order of a race or an interruption."""
 
 import contextlib
 import json
+import socket
+import threading
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
+import eventlet
 import pytest
 from cinder import objects
 
@@ -15,10 +19,12 @@ from cinder import context, coordination, db, exception  # noqa: E402
 from cinder.common import config  # noqa: E402
 from cinder.db import migration  # noqa: E402
 from cinder.volume import configuration, group_types, volume_types  # noqa: E402
+from os_brick.exception import BrickException  # noqa: E402
 
 import varve  # noqa: E402
-from local_cluster import LocalCluster, run_program  # noqa: E402
+from local_cluster import TIMEOUT, LocalCluster, run_program  # noqa: E402
 from varve.openstack.cinder_driver import OPTIONS, VarveDriver  # noqa: E402
+from varve.openstack.connector import VarveConnector  # noqa: E402
 
 GIBIBYTE = 1 << 30
 
@@ -376,3 +382,28 @@ def test_group_snapshot_undoes_no_concurrent_change_of_the_members(tenant):
     assert {disk["name"] for disk in members} == {kept.name, added.name}
     assert [len(list(tenant.project.list_snapshots(volume.name)))
             for volume in (kept, removed, added)] == [1, 1, 0]
+
+
+def test_stalled_handshake_blocks_no_other_green_thread(tmp_path):
+    """The gateway closes the connection once another green thread has run, or after TIMEOUT."""
+    path = str(tmp_path / "gateway.sock")
+    has_accepted, has_run = threading.Event(), threading.Event()
+
+    def stall_connection(listener):
+        with listener.accept()[0]:
+            has_accepted.set()
+            return has_run.wait(TIMEOUT)
+
+    def run_other_request():
+        while not has_accepted.is_set():
+            eventlet.sleep(0.01)
+        has_run.set()
+
+    with socket.socket(socket.AF_UNIX) as listener, ThreadPoolExecutor() as executor:
+        listener.bind(path)
+        listener.listen()
+        result = executor.submit(stall_connection, listener)
+        eventlet.spawn(run_other_request)
+        with pytest.raises(BrickException):
+            VarveConnector(None).connect_volume({"socket_path": path, "export_name": "disk"})
+        assert result.result()

@@ -3,6 +3,7 @@
 from collections.abc import Mapping
 from typing import Any
 
+from eventlet import tpool
 from os_brick import exception
 from os_brick.initiator import connector
 from os_brick.initiator.connectors import base
@@ -16,7 +17,10 @@ def register_connector() -> None:
 
 
 class VarveConnector(base.BaseLinuxConnector):  # type: ignore[misc]
-    """As with the RBD connector, the path of a connected volume is a file object."""
+    """As with the RBD connector, the path of a connected volume is a file object.
+
+    Its calls run in eventlet's thread pool, so that a stalled disk blocks no other request.
+    """
 
     @staticmethod
     def get_connector_properties(root_helper: str, *args: Any, **kwargs: Any) -> dict[str, Any]:
@@ -24,9 +28,9 @@ class VarveConnector(base.BaseLinuxConnector):  # type: ignore[misc]
 
     def connect_volume(self, connection_properties: Mapping[str, Any]) -> dict[str, Any]:
         try:
-            return {"path": ExportFile(connection_properties["socket_path"],
-                                       connection_properties["export_name"],
-                                       connection_properties.get("access_mode") == "ro")}
+            return {"path": tpool.execute(ExportFile, connection_properties["socket_path"],
+                                          connection_properties["export_name"],
+                                          connection_properties.get("access_mode") == "ro")}
         except OSError as error:
             raise exception.BrickException(message=str(error)) from error
 
@@ -34,12 +38,12 @@ class VarveConnector(base.BaseLinuxConnector):  # type: ignore[misc]
                           device_info: Mapping[str, Any] | None, force: bool = False,
                           ignore_errors: bool = False) -> None:
         if device_info:
-            device_info["path"].close()
+            tpool.execute(device_info["path"].close)
 
     def check_valid_device(self, path: ExportFile, run_as_root: bool = True) -> bool:
         offset = path.tell()
         try:
-            path.read(512)
+            tpool.execute(path.read, 512)
         except OSError:
             return False
         path.seek(offset)

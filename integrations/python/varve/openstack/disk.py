@@ -4,6 +4,8 @@ import contextlib
 import dataclasses
 from collections.abc import Iterator
 
+from eventlet import tpool
+
 from varve import NotFoundError, ProjectClient
 from varve.models import Attachment
 from varve.openstack.export_file import ExportFile
@@ -79,8 +81,12 @@ class DiskHandle:
     def open_export(self, host: str, socket_path: str) -> Iterator[ExportFile]:
         export_name = self.attach_host(host)["export_name"]
         try:
-            with ExportFile(socket_path, export_name) as export_file:
+            # In the thread pool, a stalled disk blocks no other request.
+            export_file = tpool.execute(ExportFile, socket_path, export_name)
+            try:
                 yield export_file
+            finally:
+                tpool.execute(export_file.close)
         finally:
             self.detach_host(host)
 
