@@ -422,7 +422,7 @@ def test_forced_recovery_pauses_the_backup_until_it_is_confirmed(server, tmp_pat
         cluster.create_disk("web", MEBIBYTE)
         cluster.run("backup", "init", config, "--keep", "1h")
         cluster.run("backup", "run", config, "--once")
-        force_recovery(cluster, members, nodes)
+        force_recovery(cluster, members, nodes, accepts_loss=False)
         cluster.run("disk", "delete", "web")
         result = cluster.run("backup", "run", config, "--once", check=False)
         assert result.returncode == 1 and "the backup is paused" in result.stderr

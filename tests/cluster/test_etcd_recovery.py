@@ -197,7 +197,7 @@ def start_hosts(cluster):
     return members, nodes
 
 
-def force_recovery(cluster, members, nodes):
+def force_recovery(cluster, members, nodes, accepts_loss=True):
     numbers = range(1, NODE_COUNT + 1)
     # A forced recovery can lose the last changes, but none that all five nodes have.
     wait_until(lambda: len(set(read_journal_revisions(cluster))) == 1, "the journals agreed")
@@ -218,7 +218,8 @@ def force_recovery(cluster, members, nodes):
     for number in numbers[2:]:
         cluster.start_node(number)
     assert process.wait(TIMEOUT) == 0
-    cluster.run("cluster", "accept-loss", "--yes", "--hosts-are-off", "--suffix", "")
+    if accepts_loss:
+        cluster.run("cluster", "accept-loss", "--yes", "--hosts-are-off", "--suffix", "")
     cluster.wait_until_healthy()
 
 

@@ -21,6 +21,5 @@ A copy that is durable before its frame is no damage: the reader takes the frame
 ## Result
 
 In the simulator, an append takes one write and sync instead of two (`AppendWaitsForOneSync`).
-MEASUREMENT
 
 **Cost.** The device still gets two writes and up to two flushes. The file `position` has 68 KiB instead of 4.

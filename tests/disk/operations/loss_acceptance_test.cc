@@ -141,7 +141,8 @@ TEST_F(LossAcceptanceTest, RewindsToTheLastIntactWriteAndFencesItsClients) {
   expect_resumption_to_be_refused();
   EXPECT_OK(cluster_.check_contents(1, "a", folded_text));
   ASSERT_OK(cluster_.write_text(cluster_.attach(2, "a").value(), later_text));
-  EXPECT_OK(cluster_.check_contents(3, "a@1", later_text));
+  EXPECT_OK(cluster_.check_contents(3, "a@1000000000002", later_text));
+  EXPECT_TRUE(absl::IsOutOfRange(cluster_.check_contents(3, "a@1", later_text)));
   EXPECT_OK(cluster_.check_contents(3, get_sealed_name() + "@1", folded_text));
   EXPECT_EQ(cluster_.get_last_sequence(get_sealed_name()).value(), SequenceNumber{1});
   ASSERT_OK(cluster_.run(cluster_.start_stopped_nodes()));
