@@ -20,6 +20,14 @@ A copy that is durable before its frame is no damage: the reader takes the frame
 
 ## Result
 
-In the simulator, an append takes one write and sync instead of two (`AppendWaitsForOneSync`).
+In the simulator, an append takes one write and sync instead of two (`AppendWaitsForOneSync`). A program appended 1,000 frames of 300 bytes, alternately with both versions, three times each, on ext4 of a busy machine:
+
+| device | p50 before, µs | p50 after, µs |
+|---|---|---|
+| a virtual disk | 1,219, 540, 888 | 333, 345, 462 |
+| a loop device that serves one flush of 3 ms at a time | 7,434, 7,220, 7,339 | 6,976, 7,116, 7,122 |
+
+**The second row was a wrong guess:** the two flushes were expected to merge, but the second seems to wait for the first. One flush would need both copies in one file, which a rollback of that file defeats (`NodeThatHasLostItsLastFramesCountsAsMissing`),
+or a sync of one file that also covers the other's direct write, which no file system promises. Neither is as safe.
 
 **Cost.** The device still gets two writes and up to two flushes. The file `position` has 68 KiB instead of 4.
