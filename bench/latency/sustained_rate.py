@@ -73,7 +73,8 @@ def prepare_nodes(arguments: argparse.Namespace, cluster: Cluster) -> Iterator[N
 
 def take_sample(cluster: Cluster, pids: list[int]) -> Metrics:
     status = cluster.get_status()
-    sample: Any = Counter(time=time.time(), cpu_seconds=read_cpu_seconds(pids))
+    sample: Any = Counter()
+    sample.update(time=time.time(), cpu_seconds=read_cpu_seconds(pids))
     sample.update({name: status[name] or 0 for name in ("stored_bytes", "unfolded_bytes")})
     for metrics in cluster.read_metrics(status):
         sample.update({name: value for name, value in metrics.items()
@@ -176,7 +177,7 @@ def run_loads(cluster: Cluster,
             if wait([load], samples[0]["time"] + offset - time.time()).done:
                 break
             samples.append(take_sample(cluster, pids))
-        return samples, {name: future.result() for name, future in loads.items()}
+    return samples, {name: future.result() for name, future in loads.items()}
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -216,7 +217,7 @@ def main() -> None:
     groups = {"between": [period for period in periods if period.get_phase() in PHASE_NAMES[:-1]],
               "copying": [period for period in periods if period.get_phase() == "copying"],
               "second half": periods[len(periods) // 2:], "all": periods}
-    summary = {name: {"seconds": len(group) * INTERVAL_SECONDS, **summarize(group)}
+    summary = {name: {"seconds": float(len(group) * INTERVAL_SECONDS), **summarize(group)}
                for name, group in groups.items() if group}
     print()
     print_table(summary)
