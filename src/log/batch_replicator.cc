@@ -531,9 +531,11 @@ Task<> BatchReplicator::run_heartbeats() {
     }
     const MonotonicTime threshold = now - interval / 3;
     send_heartbeats(threshold, false);
-    co_await sleep_for(retry_delay);
+    while (renewal_time_ < threshold && co_await has_progress_.wait_until(now + retry_delay)) {
+    }
     if (renewal_time_ < threshold) send_heartbeats(threshold, true);
-    if (members_.has_write_quorum()) co_await has_failure_.wait_until(now + interval);
+    if (!members_.has_write_quorum() || co_await has_failure_.wait_until(now + interval))
+      co_await sleep_until(now + retry_delay);
   }
 }
 
