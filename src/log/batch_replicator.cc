@@ -81,7 +81,8 @@ AppendedEntry BatchReplicator::append(const EntryHeader& header, ByteSpan payloa
   }
   // Otherwise run_ticks does.
   if (!ticks_.is_periodic()) ticks_.update_period(now, smoothed_latency_);
-  const ByteSpan compressed_payload = compressor_.try_compress(header, payload, now);
+  bool allows_edges = context_.membership.has_version(meta::ClusterVersion::v4);
+  const ByteSpan compressed_payload = compressor_.try_compress(header, payload, allows_edges, now);
   if (!compressed_payload.empty()) payload = compressed_payload;
   compressor_.record_duration(now, context_.runtime.get_monotonic_time());
   if (write_class == WriteClass::asynchronous && ticks_.is_pairing() && builder_.is_empty() &&

@@ -8,6 +8,7 @@
 #include "disk/fold/block_encoder.h"
 #include "disk/fold/stored_entries.h"
 #include "disk/state/detachment_log.h"
+#include "log/payload_compression.h"
 #include "meta/etcd_retry.h"
 #include "meta/forced_recovery.h"
 #include "meta/gc_epoch.h"
@@ -218,7 +219,9 @@ SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader heade
   state_.backlog.add_entry(disk, header, appended.batch_number, now);
   const bool is_compressed = appended.payload.size() < payload.size();
   disk.append_entry({header, std::move(appended.payload),
-                     is_compressed ? hash_logged_blocks(payload) : Buffer()});
+                     is_compressed
+                         ? hash_logged_blocks(log::get_whole_blocks(header.offset, payload))
+                         : Buffer()});
   return header.sequence;
 }
 

@@ -15,8 +15,8 @@ class PayloadReader {
       return Buffer::copy_from(entry.payload.slice(range.begin - header.offset, range.size()));
     if (header.sequence != sequence_ || range.begin < range_.begin || range.end > range_.end) {
       sequence_ = header.sequence;
-      // A compressed payload is aligned to blocks.
-      range_ = {range.get_first_block() * block_size, range.get_end_block() * block_size};
+      range_ = entry.get_range().intersect(
+          {range.get_first_block() * block_size, range.get_end_block() * block_size});
       blocks_ = log::read_payload_range(entry.payload, header.length, range_.begin - header.offset,
                                         range_.size());
     }
