@@ -19,6 +19,7 @@ Generated by `scripts/index-journal`.
 | [Pairs instead of ticks at low rates](decisions/paired-entries.md) | 2027-01-10 | current |
 | [A rare large write takes the log](decisions/rare-large-writes.md) | 2027-01-10 | current |
 | [Ticks or latency, and what makes the p99 of `mixed`](decisions/ticks-or-latency.md) | 2027-01-10 | current |
+| [Compressing unaligned writes in the log](decisions/unaligned-compression.md) | 2027-01-10 | current |
 
 ## Measurements
 
@@ -42,6 +43,7 @@ Generated by `scripts/index-journal`.
 | [With full log devices, one large write blocked a takeover](bugs/full-log-device-blocks-takeover.md) | 2027-01-09 | fixed |
 | [A gateway took older nodes for unresponsive while it opened many disks](bugs/handshake-backlog-looks-unresponsive.md) | 2027-01-09 | fixed |
 | [A log node discarded a batch after a transient read error](bugs/log-discards-batch-after-read-error.md) | 2027-01-09 | fixed |
+| [A steady load deletes and recreates log files](bugs/log-files-are-recreated.md) | 2027-01-10 | fixed |
 | [A write could have its three copies in one failure domain](bugs/log-write-in-one-failure-domain.md) | 2027-01-09 | fixed |
 | [A client that overwrites its last write is taken for a journal](bugs/overwrites-look-like-a-journal.md) | 2027-01-10 | fixed |
 | [The reads of recovered payloads stopped the successor's stream](bugs/recovered-payloads-flood-connections.md) | 2027-01-10 | fixed |

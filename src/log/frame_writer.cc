@@ -169,6 +169,8 @@ Task<Status> FrameWriter::extend_current_file(uint64_t frame_size) {
 }
 
 Task<Status> FrameWriter::switch_file() {
+  if (current_file_ != nullptr)
+    pool_.set_mean_frame_size(write_offset_ / (1 + current_file_->contents.batch_frame_count));
   VARVE_CO_ASSIGN_OR_RETURN(LogFile* const file, co_await pool_.take_free_file(current_file_));
   const std::vector<LogManifestEntry> manifest = pool_.create_manifest();
   const ByteSpan body = std::as_bytes(std::span(manifest));

@@ -8,6 +8,8 @@ namespace {
 
 // Small enough that a frame which queues behind one such write is barely delayed.
 constexpr uint64_t zero_fill_write_size = 128 * kibibyte;
+// For frames of this mean size, writing the space twice costs more than the journal's commits.
+constexpr uint64_t min_unfilled_frame_size = 256 * kibibyte;
 
 }  // namespace
 
@@ -87,7 +89,10 @@ Task<Status> LogFilePool::delete_free_files(size_t max_count) {
   for (size_t deleted_count = 0;; ++deleted_count) {
     const Semaphore::Permit lock = co_await mutex_.acquire();
     if (deleted_count == max_count || count_surplus_files() == 0) co_return Status();
-    VARVE_CO_RETURN_IF_ERROR(co_await delete_file(*find_free_file()));
+    // The largest free file is taken first, so the unused ones are the smallest.
+    const auto smallest = std::ranges::min_element(
+        files_, {}, [](const auto& file) { return std::pair(file->is_listed, file->size); });
+    VARVE_CO_RETURN_IF_ERROR(co_await delete_file(**smallest));
   }
 }
 
@@ -206,7 +211,8 @@ Task<Status> LogFilePool::create_file(uint64_t size) {
 
 Task<Status> LogFilePool::initialize_file(LogFile& file) {
   VARVE_CO_RETURN_IF_ERROR(co_await file.file->allocate(file.size));
-  VARVE_CO_RETURN_IF_ERROR(co_await fill_with_zeros(file));
+  if (mean_frame_size_ < min_unfilled_frame_size)
+    VARVE_CO_RETURN_IF_ERROR(co_await fill_with_zeros(file));
   VARVE_CO_RETURN_IF_ERROR(co_await file.file->sync());
   co_return co_await file_system_.sync_directory(options_.directory);
 }

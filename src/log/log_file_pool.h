@@ -7,8 +7,8 @@
 namespace varve::log {
 
 // Creates, recycles and deletes the files of a log node. A synced write into a hole or an unwritten
-// extent also commits the file system's journal, so a new file is filled with zeros ahead of use.
-// Thread: one event loop.
+// extent also commits the file system's journal, so a new file is filled with zeros ahead of use,
+// unless frames are large. Thread: one event loop.
 class LogFilePool {
  public:
   LogFilePool(FileSystem& file_system, LogNodeOptions options,
@@ -17,6 +17,8 @@ class LogFilePool {
   // Deletes the free files that a full device has left too small, and creates a file unless one is
   // free.
   Task<Status> prepare_free_file();
+  // Sets the mean size of the recent frames, which decides whether new files are filled.
+  void set_mean_frame_size(uint64_t size) { mean_frame_size_ = size; }
   // Returns a free file, marked as listed. It does not wait for zero-filling to finish. On a full
   // device it resorts to find_unpinned_file; a torn write there can cause a needless loss mark.
   // The last resort is a new file with room for only a manifest.
@@ -73,6 +75,7 @@ class LogFilePool {
   size_t min_surplus_count_ = 0;  // Since the last call of delete_unused_files.
   uint64_t next_creation_number_ = 1;
   uint64_t min_recycled_number_ = 0;
+  uint64_t mean_frame_size_ = 0;
   bool is_file_awaited_ = false;
   Semaphore mutex_{1};  // Held while a file is created, taken or deleted.
 };

@@ -166,6 +166,36 @@ TEST_F(LogNodeTest, ReturnsTheSpaceOfAPastBacklogUnderLoad) {
   EXPECT_FALSE(has_loss_after_restart());
 }
 
+TEST(LogFilesTest, SteadyLoadCreatesNoFiles) {
+  LogNodeOptions options = create_small_log_options();
+  options.min_file_size = 32 * kibibyte;
+  options.max_file_size = mebibyte;
+  TestStream stream(5, {}, options);
+  uint64_t previous_file_bytes = 0;
+  for (int second = 0; second < 150; ++second) {
+    ASSERT_OK(stream.write_entries(30, 16000));
+    if (second % 6 == 5) ASSERT_OK(stream.commit_fold());
+    stream.get_cluster().run_for(1s);
+    const uint64_t file_bytes =
+        stream.get_cluster().get_log_status(stream.get_member(0)).file_bytes;
+    if (second >= 40) ASSERT_LE(file_bytes, previous_file_bytes) << "second=" << second;
+    previous_file_bytes = file_bytes;
+  }
+}
+
+TEST(LogFilesTest, GrowingLogOfLargeFramesWritesItsSpaceOnce) {
+  LogNodeOptions options = create_small_log_options();
+  options.max_file_size = 4 * mebibyte;
+  TestStream stream(3, {}, options);
+  LogCluster& cluster = stream.get_cluster();
+  ASSERT_OK(stream.write_entries(40, 300 * kibibyte));
+  stream.get_member_host(0).get_disk().get_options().bandwidth =
+      std::make_shared<simulator::SimulatedBandwidth>(20 * mebibyte);
+  const Duration start_time = cluster.get_time();
+  ASSERT_OK(stream.write_entries(64, 300 * kibibyte));
+  EXPECT_LT(cluster.get_time() - start_time, 1200ms);
+}
+
 TEST_F(LogNodeTest, RefusesAppendsWhenFullUntilFold) {
   EXPECT_EQ(stream_.write_entries(1000, 16000).code(), StatusCode::kDeadlineExceeded);
   EXPECT_TRUE(get_node_status().is_full);
