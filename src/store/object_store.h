@@ -19,12 +19,17 @@ inline constexpr size_t max_object_size = mebibyte;
 // A moved_block is a block that collection writes anew, without a look-up of duplicates.
 enum class ObjectClass { block, metadata, moved_block };
 
+// Blocks of one class are expected to become garbage at similar times, and those of a higher class
+// later. It is a hint for the put of a stripe, and is neither sent nor stored.
+enum class LifetimeClass : uint8_t {};
+
 // An object in the form in which it is sent and stored.
 struct EncodedObject {
   Hash hash;              // Of the uncompressed bytes.
   Buffer bytes;           // Compressed if bytes.size() < size.
   uint32_t size = 0;      // Uncompressed.
   uint32_t checksum = 0;  // CRC32C of hash followed by bytes.
+  LifetimeClass lifetime_class{};
 };
 
 // Hashes objects and compresses those that are compressible. Thread: any; it is pure computation.

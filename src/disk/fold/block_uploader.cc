@@ -12,8 +12,10 @@ constexpr size_t hashes_per_step = 1024;
 }  // namespace
 
 BlockUploader::Slice BlockUploader::encode_slice(Slice slice) {
+  // A put keeps the first of equal blocks, which must be the one that lives longest.
   std::ranges::sort(slice.destinations, {}, [](const Destination& destination) {
-    return std::pair(destination.position, destination.block_index);
+    const auto& [disk_index, block, lifetime_class] = destination.position;
+    return std::tuple(-get_value(lifetime_class), disk_index, block, destination.block_index);
   });
   std::vector<store::EncodedObject> blocks;
   blocks.reserve(slice.blocks.size());
@@ -26,7 +28,7 @@ BlockUploader::Slice BlockUploader::encode_slice(Slice slice) {
 void BlockUploader::add_block(BlockPosition position, Buffer block, Hash& hash,
                               uint32_t& stored_bytes, const Hash& known_hash) {
   slice_.destinations.push_back({position, slice_.blocks.size(), &hash, &stored_bytes});
-  slice_.blocks.push_back({known_hash, std::move(block)});
+  slice_.blocks.push_back({.hash = known_hash, .bytes = std::move(block), .lifetime_class = position.lifetime_class});
   hash = Hash{};
 }
 

@@ -8,12 +8,15 @@
 
 namespace varve::disk {
 
-// Hashes, compresses and puts the block versions of one fold, in slices that are sorted by disk and
-// address. Worker threads do the computation, so one hot disk can use several cores.
+// Hashes, compresses and puts the block versions of one fold, in slices that are sorted by
+// lifetime, disk and address. Worker threads do the computation, so one hot disk can use several cores.
 class BlockUploader {
  public:
-  // The index of a disk, and of a block in it.
-  using BlockPosition = std::pair<uint32_t, uint64_t>;
+  struct BlockPosition {
+    uint32_t disk_index = 0;
+    uint64_t block = 0;
+    store::LifetimeClass lifetime_class{};
+  };
 
   struct Options {
     // Asked before each put.

@@ -1,5 +1,6 @@
 #include "disk/fold/entry_converter.h"
 
+#include <bit>
 #include <bitset>
 #include <cmath>
 
@@ -48,12 +49,22 @@ Task<Result<std::vector<Value>>> load_each(const std::vector<Key>& keys, Value l
 }  // namespace
 
 void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload,
-                                ByteSpan known_hashes) {
-  const Change& change = changes_.emplace_back(Change{std::move(entry), payload, known_hashes});
+                                ByteSpan known_hashes, std::vector<bool> is_overwritten) {
+  const Change& change = changes_.emplace_back(Change{std::move(entry), payload, known_hashes, std::move(is_overwritten)});
   if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) return;
   for (const uint64_t block : change.get_range().get_partial_blocks()) {
     if (partial_blocks_[block].remaining_patch_count++ == 0) unloaded_blocks_.push_back(block);
   }
+}
+
+// A version that is already overwritten expires with its entry. Any other may stay for ever.
+BlockUploader::BlockPosition EntryConverter::get_position(const Change& change,
+                                                          uint64_t block) const {
+  const bool is_overwritten = !change.is_overwritten.empty() &&
+                              change.is_overwritten[block - change.get_range().get_first_block()];
+  const auto retention_class = std::bit_width(static_cast<uint64_t>(retention_ / 1s));
+  return {disk_index_, block,
+          static_cast<store::LifetimeClass>(2 * retention_class + (is_overwritten ? 0 : 1))};
 }
 
 Task<Status> EntryConverter::load_versions(store::ObjectStore& store,
@@ -211,7 +222,7 @@ void EntryConverter::patch_block(Change& change, uint64_t block, ByteSpan bytes,
     hash = lost_block_hash;
     ++lost_block_count_;
   } else {
-    uploader.add_block({disk_index_, block}, std::move(version), hash, change.patched_stored_bytes);
+    uploader.add_block(get_position(change, block), std::move(version), hash, change.patched_stored_bytes);
   }
 }
 
@@ -236,7 +247,7 @@ void EntryConverter::convert_written_block(Change& change, uint64_t block,
   if (!change.known_hashes.empty())
     known_hash =
         ByteReader(change.known_hashes.subspan(offset / block_size * sizeof(Hash))).read<Hash>();
-  uploader.add_block({disk_index_, block},
+  uploader.add_block(get_position(change, block),
                      log::get_encoded_block(*change.payload, range.size(), offset), hash,
                      change.stored_bytes, known_hash);
 }

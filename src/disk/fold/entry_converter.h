@@ -24,7 +24,11 @@ class EntryConverter {
   // The bytes of a write are payload or, if that is null, the blocks that entry.block_hashes names,
   // which are replayed by reference. payload may be compressed by the log, and outlives the call of
   // convert_changes. So does known_hashes, which is as UnfoldedEntry::hashes.
-  void add_change(history::HistoryEntry entry, const Buffer* payload, ByteSpan known_hashes = {});
+  // is_overwritten is empty, or tells for each block of a write whether a later entry touches it.
+  void add_change(history::HistoryEntry entry, const Buffer* payload, ByteSpan known_hashes = {},
+                  std::vector<bool> is_overwritten = {});
+  // The disk's retention, from which the blocks get their lifetime classes.
+  void set_retention(Duration retention) { retention_ = retention; }
   // A block version that keeps bytes of a lost block then gets lost_block_hash, instead of failing
   // convert_changes with kNotFound.
   void accept_lost_blocks() { accepts_lost_blocks_ = true; }
@@ -42,6 +46,7 @@ class EntryConverter {
     history::HistoryEntry entry;
     const Buffer* payload = nullptr;
     ByteSpan known_hashes;
+    std::vector<bool> is_overwritten;
     uint32_t stored_bytes = 0;  // The compressed size of the written bytes.
     // The uploader's output for partly covered blocks, which includes their former bytes.
     uint32_t patched_stored_bytes = 0;
@@ -55,6 +60,7 @@ class EntryConverter {
     std::vector<bool> is_byte_lost;  // Of version; empty if none is.
   };
 
+  BlockUploader::BlockPosition get_position(const Change& change, uint64_t block) const;
   // Loads the version of block if it is to be patched, and with it those that are patched next.
   Task<Status> load_versions(store::ObjectStore& store, const history::BlockMap& block_map,
                              uint64_t block);
@@ -79,6 +85,7 @@ class EntryConverter {
   absl::btree_map<uint64_t, PartialBlock> partial_blocks_;
   std::deque<uint64_t> unloaded_blocks_;  // In the order of their first patches.
   uint32_t disk_index_ = 0;
+  Duration retention_{};
   bool accepts_lost_blocks_ = false;
   size_t lost_block_count_ = 0;
   absl::flat_hash_map<Hash, Buffer> replayed_blocks_;

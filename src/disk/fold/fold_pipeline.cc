@@ -31,6 +31,23 @@ constexpr Duration stall_poll_interval = 1s;
 constexpr Duration space_poll_interval = 1s;
 constexpr const char* timeout_message = "timed out waiting for recent writes to be folded";
 
+// Returns for each block of a write whether a later visible entry touches it, or nothing if none is.
+std::vector<bool> find_overwritten_blocks(UnfoldedEntries& entries, const UnfoldedEntry& entry) {
+  std::vector<bool> is_overwritten;
+  if (entry.header.operation != Operation::write || entry.header.has_reference)
+    return is_overwritten;
+  const ByteRange range = entry.get_range();
+  const uint64_t first_block = range.get_first_block();
+  for (const Patch& patch : entries.find_patches(
+           {first_block * block_size, range.get_end_block() * block_size}, SIZE_MAX)) {
+    if (patch.sequence <= entry.header.sequence) continue;
+    is_overwritten.resize(range.get_block_count());
+    std::fill_n(is_overwritten.begin() + static_cast<ptrdiff_t>(patch.range.get_first_block() - first_block),
+                patch.range.get_block_count(), true);
+  }
+  return is_overwritten;
+}
+
 }  // namespace
 
 FoldPipeline::FoldPipeline(StreamState& stream)
@@ -449,6 +466,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
   OwnedDisk& disk = *fold.disk;
   VARVE_CO_RETURN_IF_ERROR(
       co_await disk.recovered.load_payloads_through(disk.unfolded, fold.last_sequence));
+  fold.converter.set_retention(Duration(disk.get_settings().retention_ns()));
   const bool is_shared = disk.get_settings().is_shared();
   for (const auto& [id, detached_writer] : disk.attachments.get_detachments())
     record_detachment(fold.attachments, id, detached_writer.last_request_number);
@@ -477,7 +495,7 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
       }
     }
     fold.converter.add_change(std::move(entry), header.has_reference ? nullptr : &payload,
-                              known_hashes);
+                              known_hashes, find_overwritten_blocks(disk.unfolded, unfolded));
     if (get_value(sequence) % 64 == 0) co_await yield_if_due(Priority::fold);
   }
   // The cycle may ask the stream to mark only after this fold has dropped the entries.

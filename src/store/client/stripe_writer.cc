@@ -16,6 +16,25 @@ constexpr size_t max_attempt_count = 4;
 constexpr size_t max_concurrent_stripe_count = 2;
 // Coding this many takes about 300 microseconds. A worker would cost a write two more wake-ups.
 constexpr size_t max_inline_block_count = 256;
+// Fewer blocks do not repay the messages and the index entries of another stripe.
+constexpr size_t min_separated_block_count = 256;
+
+// Returns consecutive parts of blocks. Each ends where the lifetime class changes.
+std::vector<std::span<const EncodedObject>> split_by_lifetime(
+    std::span<const EncodedObject> blocks) {
+  std::vector<std::span<const EncodedObject>> parts;
+  for (size_t index = min_separated_block_count;
+       index + min_separated_block_count <= blocks.size();) {
+    if (blocks[index].lifetime_class == blocks[index - 1].lifetime_class) {
+      ++index;
+      continue;
+    }
+    parts.push_back(std::exchange(blocks, blocks.subspan(index)).first(index));
+    index = min_separated_block_count;
+  }
+  parts.push_back(blocks);
+  return parts;
+}
 
 StripeId create_stripe_id(const meta::NodeContext& context, GroupIndex group_index) {
   // A holder acknowledges a put of a key that it already has, whatever the bytes.
@@ -81,9 +100,19 @@ Task<StripeWriter::Locators> StripeWriter::write_blocks(StorePeers::Request requ
               .blocks = blocks,
               .locators = Locators(blocks.size()),
               .send_window = Semaphore(options_.max_bytes_per_put)};
-  co_await write_part(write, blocks, 0);
+  co_await write_parts(write, split_by_lifetime(blocks), 0);
   if (error != nullptr) *error = write.error;
   co_return std::move(write.locators);
+}
+
+Task<> StripeWriter::write_parts(Write& write, std::vector<std::span<const EncodedObject>> parts,
+                                 size_t attempt_count) {
+  const auto write_stripes = [&](size_t index) -> Task<Status> {
+    co_await write_part(write, parts[index], attempt_count);
+    co_return Status();
+  };
+  (co_await for_each_concurrently(parts.size(), max_concurrent_stripe_count, write_stripes))
+      .IgnoreError();
 }
 
 Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blocks,
@@ -97,15 +126,8 @@ Task<> StripeWriter::write_part(Write& write, std::span<const EncodedObject> blo
     const std::optional<GroupIndex> group_index = select_group(write);
     if (!group_index) co_return;
     const StripeGroup& group = table->groups[*group_index];
-    if (const auto parts = split_into_stripes(blocks, group.code); parts.size() > 1) {
-      const auto write_stripe = [&](size_t index) -> Task<Status> {
-        co_await write_part(write, parts[index], attempt_count);
-        co_return Status();
-      };
-      (co_await for_each_concurrently(parts.size(), max_concurrent_stripe_count, write_stripe))
-          .IgnoreError();
-      co_return;
-    }
+    if (auto parts = split_into_stripes(blocks, group.code); parts.size() > 1)
+      co_return co_await write_parts(write, std::move(parts), attempt_count);
     const EncodedStripe stripe =
         co_await encode_blocks(create_stripe_id(context_, *group_index), group.code, blocks);
     const Status status = co_await put_fragments(write, table->version, group, stripe.fragments);

@@ -23,7 +23,7 @@ inline double get_expansion(StripeCode code) {
 
 // Codes blocks into stripes and puts their fragments. A fragment has no fallback node: if a member
 // is late or fails, the blocks go into another group under a new id, and collection removes the
-// rest.
+// rest. Long runs of blocks with different lifetime classes get different stripes.
 // Thread: owned by one event loop.
 class StripeWriter {
  public:
@@ -49,6 +49,8 @@ class StripeWriter {
     Status error;
   };
 
+  Task<> write_parts(Write& write, std::vector<std::span<const EncodedObject>> parts,
+                     size_t attempt_count);
   Task<> write_part(Write& write, std::span<const EncodedObject> blocks, size_t attempt_count);
   std::optional<GroupIndex> select_group(const Write& write);
   Task<Status> put_fragments(Write& write, TableVersion version, const StripeGroup& group,
