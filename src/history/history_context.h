@@ -52,6 +52,11 @@ class HistoryContext {
     const auto* page = cache_.find({T::kind, hash});
     return page == nullptr ? nullptr : static_cast<const T*>(page->get());
   }
+  // Like find_page, but does not count as a use, and the result keeps the page.
+  template <typename T>
+  std::shared_ptr<const T> peek_page(const Hash& hash) const {
+    return std::static_pointer_cast<const T>(cache_.peek({T::kind, hash}));
+  }
   template <typename T>
   void cache_page(const Hash& hash, T page) {
     cache_.insert({T::kind, hash}, std::make_shared<const T>(std::move(page)));

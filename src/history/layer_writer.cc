@@ -12,6 +12,8 @@ namespace {
 constexpr uint64_t min_located_extent_length = 64;
 // Hints are optional, so the requests for those of one layer delay it by at most this.
 constexpr Duration max_locating_time = 1s;
+// The hash pages of one new layer may take this fraction of the page cache.
+constexpr uint64_t cache_share_divisor = 16;
 
 // Cuts ascending extents into hash pages and leaves.
 class LayerBuilder {
@@ -96,6 +98,15 @@ class LayerBuilder {
     }
   }
 
+  // The page replaces an overlay or cached pages, so reads and the next merge would soon fetch it.
+  Hash write_hash_page(const Buffer& bytes) {
+    const Hash hash = writer_.add_object(bytes);
+    written_page_bytes_ += bytes.size();
+    if (written_page_bytes_ <= context_.get_cache_capacity() / cache_share_divisor)
+      context_.cache_page(hash, HashPage::decode(bytes).value());
+    return hash;
+  }
+
   Task<> write_leaf() {
     if (hint_mode_ == HintMode::locate) co_await locate_leaf_blocks();
     LayerLeaf leaf;
@@ -105,8 +116,8 @@ class LayerBuilder {
       co_await yield_if_due(Priority::fold);
       const size_t count = std::min(leaf.hashes_per_page, leaf_hashes_.size() - index);
       leaf.hash_pages.push_back(
-          writer_.add_object(HashPage::encode(std::span(leaf_hashes_).subspan(index, count),
-                                              std::span(leaf_hints_).subspan(index, count))));
+          write_hash_page(HashPage::encode(std::span(leaf_hashes_).subspan(index, count),
+                                           std::span(leaf_hints_).subspan(index, count))));
     }
     leaf_hashes_.clear();
     leaf_hints_.clear();
@@ -133,6 +144,7 @@ class LayerBuilder {
   std::vector<store::LocationHint> leaf_hints_;
   std::vector<bool> is_in_long_extent_;
   Duration locating_time_{};
+  uint64_t written_page_bytes_ = 0;
 };
 
 }  // namespace

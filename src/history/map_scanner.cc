@@ -23,11 +23,11 @@ MapScanner::MapScanner(HistoryContext& context, const MapStack& stack, ScanMode 
   for (const LayerReference& layer : stack.layers) sources_.push_back({.tree = layer.tree});
 }
 
-Status MapScanner::decode_hashes(const LoadedLeaf& leaf, Source& source) {
+Status MapScanner::collect_hashes(const LoadedLeaf& leaf, Source& source) {
   source.leaf_hashes.clear();
   source.leaf_hints.clear();
   for (size_t index = 0; index < leaf.hash_pages.size(); ++index) {
-    VARVE_ASSIGN_OR_RETURN(const HashPage page, HashPage::decode(leaf.hash_pages[index]));
+    const HashPage& page = *leaf.hash_pages[index];
     VARVE_RETURN_IF_ERROR(leaf.page->validate_hash_count(index, page.hashes.size()));
     if (page.has_hints()) {
       source.leaf_hints.resize(leaf.page->extents.get_stored_block_count());
@@ -39,6 +39,27 @@ Status MapScanner::decode_hashes(const LoadedLeaf& leaf, Source& source) {
   }
   source.hashes = source.leaf_hashes.data();
   return {};
+}
+
+// A scan uses cached pages, but adds none.
+Task<Status> MapScanner::fetch_hash_pages(LoadedLeaf& leaf) {
+  std::vector<Hash> missing_hashes;
+  for (const Hash& hash : leaf.page->hash_pages) {
+    leaf.hash_pages.push_back(context_.peek_page<HashPage>(hash));
+    if (leaf.hash_pages.back() == nullptr) missing_hashes.push_back(hash);
+  }
+  if (missing_hashes.empty()) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(
+      const std::vector<Buffer> objects,
+      co_await context_.get_store().get_many(std::move(missing_hashes), store::CachePolicy::bypass));
+  co_await yield_if_due(Priority::fold);
+  auto next_object = objects.begin();
+  for (std::shared_ptr<const HashPage>& page : leaf.hash_pages) {
+    if (page != nullptr) continue;
+    VARVE_CO_ASSIGN_OR_RETURN(HashPage decoded_page, HashPage::decode(*next_object++));
+    page = std::make_shared<const HashPage>(std::move(decoded_page));
+  }
+  co_return Status();
 }
 
 Task<Status> MapScanner::fetch_leaves(Source& source) {
@@ -56,10 +77,7 @@ Task<Status> MapScanner::fetch_leaves(Source& source) {
     VARVE_CO_ASSIGN_OR_RETURN(leaf.page,
                               co_await context_.load_page<LayerLeaf>(references[index].hash));
     if (!needs_hashes) co_return Status();
-    VARVE_CO_ASSIGN_OR_RETURN(
-        leaf.hash_pages,
-        co_await context_.get_store().get_many(leaf.page->hash_pages, store::CachePolicy::bypass));
-    co_return Status();
+    co_return co_await fetch_hash_pages(leaf);
   };
   if (references.empty()) co_return Status();
   co_return co_await for_each_concurrently(references.size(), references.size(), fetch_leaf);
@@ -76,7 +94,7 @@ Task<Status> MapScanner::load_next_leaf(Source& source) {
   source.next_leaves.pop_back();
   if (mode_ == ScanMode::with_hashes) {
     co_await yield_if_due(Priority::fold);
-    VARVE_CO_RETURN_IF_ERROR(decode_hashes(leaf, source));
+    VARVE_CO_RETURN_IF_ERROR(collect_hashes(leaf, source));
   }
   source.owner = leaf.page;
   source.cursor.emplace(leaf.page->extents);

@@ -2,6 +2,7 @@
 
 #include <optional>
 
+#include "history/hash_page.h"
 #include "history/history_context.h"
 #include "history/layer_page.h"
 #include "history/map_stack.h"
@@ -31,7 +32,7 @@ class MapScanner {
   struct LoadedLeaf {
     std::shared_ptr<const LayerLeaf> page;
     uint64_t end_block = 0;
-    std::vector<Buffer> hash_pages;
+    std::vector<std::shared_ptr<const HashPage>> hash_pages;
   };
   struct Source {
     PageTree tree;                      // Empty for a run.
@@ -47,7 +48,8 @@ class MapScanner {
   Task<Status> load_next_leaves();
   Task<Status> load_next_leaf(Source& source);
   Task<Status> fetch_leaves(Source& source);
-  static Status decode_hashes(const LoadedLeaf& leaf, Source& source);
+  Task<Status> fetch_hash_pages(LoadedLeaf& leaf);
+  static Status collect_hashes(const LoadedLeaf& leaf, Source& source);
   uint64_t choose_batch_end(size_t total_group_count);
   void append_source_extents(uint32_t source_index, uint64_t batch_end,
                              std::vector<Extent>& extents);

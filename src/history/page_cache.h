@@ -38,6 +38,11 @@ class PageCache {
     slot->second.is_referenced = true;
     return &slot->second.page;
   }
+  // Returns null on a miss. It does not delay the page's eviction.
+  std::shared_ptr<const Page> peek(const PageKey& key) const {
+    const auto slot = slots_.find(key);
+    return slot == slots_.end() ? nullptr : slot->second.page;
+  }
   void insert(const PageKey& key, std::shared_ptr<const Page> page);
   uint64_t get_used_bytes() const { return used_bytes_; }
   uint64_t get_capacity_bytes() const { return capacity_bytes_; }

@@ -20,14 +20,23 @@ class LayerMerger {
   Task<bool> wait_for_idle_disks(MonotonicTime deadline);
 
  private:
+  // The writers of small merges, which share a put. Each put costs every store node a sync.
+  struct FlushBatch {
+    std::vector<store::ObjectWriter*> writers;
+    Future<Status> result;
+  };
+
   Task<> run_merge(std::shared_ptr<OwnedDisk> disk);
   Task<Status> merge_disk(OwnedDisk& disk);
+  // A small flush waits briefly for the merges that hold or await a slot.
+  Task<Status> flush_merge(store::ObjectWriter& writer);
 
   StreamState& stream_;
   GcEpoch gc_epoch_{};
   // More than one, so that a merge of a large disk does not delay all others.
   Semaphore merge_slots_{3};
-  Condition has_merge_ended_;
+  Condition merge_progress_;  // Notified when a merge joins next_batch_ or ends.
+  FlushBatch next_batch_;
   TaskGroup merges_;
 };
 

@@ -93,12 +93,13 @@ Task<> retain_unpublished_objects(StreamState& stream, GcEpoch gc_epoch) {
     co_return;
   }
   stream.retained_epoch = gc_epoch;
+  std::vector<std::shared_ptr<store::ObjectWriter>> writers;
   std::vector<Task<Status>> retentions;
   for (const auto& pointer : stream.object_writers) {
     const std::shared_ptr<store::ObjectWriter> writer = pointer.lock();
-    if (writer == nullptr) continue;
-    const std::span<const Hash> hashes = writer->get_stored_hashes();
-    retentions.push_back(stream.context.store.retain({hashes.begin(), hashes.end()}, gc_epoch));
+    if (writer == nullptr || writer->get_gc_epoch() >= gc_epoch) continue;
+    writers.push_back(writer);
+    retentions.push_back(writer->retain_stored_objects(gc_epoch));
   }
   co_await wait_for_all(std::move(retentions));
 }

@@ -313,19 +313,23 @@ Task<Status> BlockPutter::write_new_blocks(const Put& put, std::span<const size_
   co_return Status();
 }
 
-Task<Result<std::vector<Hash>>> BlockPutter::retain_blocks(Request request,
+Task<Result<BlockPutter::UnconfirmedHashes>> BlockPutter::retain_blocks(Request request,
                                                            std::vector<Hash> hashes) {
   auto copies = co_await fragments_.find_copies(request, find_copies_method, hashes);
+  std::vector<bool> is_striped(hashes.size());
+  for (size_t index = 0; index < hashes.size(); ++index)
+    is_striped[index] = !copies[index].locators.empty() && !copies[index].has_object;
   const RestartDetector restarts(peers_, *placement_.get_table());
   Locators locators = co_await select_locators(request, hashes, copies);
   if (is_rule_enforced("stripe.found_locator_is_replicated")) {
     VARVE_CO_RETURN_IF_ERROR(co_await commit_locators(request, hashes, locators, {}, restarts));
   }
-  std::vector<Hash> unconfirmed_hashes;
+  UnconfirmedHashes unconfirmed;
   for (size_t index = 0; index < hashes.size(); ++index) {
-    if (!locators[index]) unconfirmed_hashes.push_back(hashes[index]);
+    if (locators[index]) continue;
+    (is_striped[index] ? unconfirmed.striped_blocks : unconfirmed.other_objects).push_back(hashes[index]);
   }
-  co_return unconfirmed_hashes;
+  co_return unconfirmed;
 }
 
 // A probe keeps its stripe for the rest of the cycle, so a block's locators are tried one by one.

@@ -27,6 +27,11 @@ class BlockPutter {
     size_t lost_block_count = 0;
   };
 
+  struct UnconfirmedHashes {
+    std::vector<Hash> striped_blocks;  // These have a locator.
+    std::vector<Hash> other_objects;
+  };
+
   BlockPutter(meta::NodeContext context, PlacementView& placement, StorePeers& peers,
               LocatorCache& cache, DuplicateFilter& duplicates, const StoreClientOptions& options,
               Replicator replicate);
@@ -40,7 +45,7 @@ class BlockPutter {
   Task<Result<Publication>> publish_blocks(Request request, std::span<const ManifestEntry> blocks,
                                            Loader load_blocks);
   // Returns the hashes that it could not confirm in a stripe.
-  Task<Result<std::vector<Hash>>> retain_blocks(Request request, std::vector<Hash> hashes);
+  Task<Result<UnconfirmedHashes>> retain_blocks(Request request, std::vector<Hash> hashes);
 
  private:
   using Locators = StripeWriter::Locators;

@@ -23,12 +23,28 @@ Task<Status> ObjectWriter::flush_if_full() {
 
 Task<Status> ObjectWriter::flush() {
   if (queued_objects_.empty()) co_return first_error_;
-  queued_bytes_ = 0;
-  const std::vector<Hash> hashes = collect_hashes(queued_objects_);
-  first_error_.Update(co_await store_.put(std::exchange(queued_objects_, {}), ObjectClass::metadata,
-                                          gc_epoch_, priority_));
-  if (first_error_.ok()) add_stored_objects(hashes);
+  (co_await flush_together(std::vector(1, this))).IgnoreError();
   co_return first_error_;
+}
+
+Task<Status> ObjectWriter::flush_together(std::vector<ObjectWriter*> writers) {
+  std::vector<EncodedObject> objects;
+  std::vector<std::vector<Hash>> hashes_by_writer;
+  GcEpoch gc_epoch{};
+  for (ObjectWriter* const writer : writers) {
+    writer->queued_bytes_ = 0;
+    hashes_by_writer.push_back(collect_hashes(writer->queued_objects_));
+    std::ranges::move(std::exchange(writer->queued_objects_, {}), std::back_inserter(objects));
+    gc_epoch = std::max(gc_epoch, writer->gc_epoch_);
+  }
+  const Status status = co_await writers.front()->store_.put(
+      std::move(objects), ObjectClass::metadata, gc_epoch, writers.front()->priority_);
+  for (size_t index = 0; index < writers.size(); ++index) {
+    ObjectWriter& writer = *writers[index];
+    writer.first_error_.Update(status);
+    if (writer.first_error_.ok()) writer.add_stored_objects(hashes_by_writer[index]);
+  }
+  co_return status;
 }
 
 Task<Status> ObjectWriter::prepare_publication() {
@@ -46,10 +62,20 @@ Task<Status> ObjectWriter::prepare_publication() {
                        max_renewal_count);
 }
 
+Task<Status> ObjectWriter::retain_stored_objects(GcEpoch gc_epoch) {
+  const Semaphore::Permit lock = co_await retention_mutex_.acquire();
+  const Retention retention{gc_epoch, store_.get_put_session(), stored_hashes_.size()};
+  const bool is_continued = retention_.gc_epoch == gc_epoch && retention_.session == retention.session;
+  const auto hashes = get_stored_hashes().subspan(is_continued ? retention_.hash_count : 0);
+  VARVE_CO_RETURN_IF_ERROR(co_await store_.retain(std::vector(hashes.begin(), hashes.end()), gc_epoch));
+  retention_ = retention;
+  co_return Status();
+}
+
 Task<Status> ObjectWriter::renew(GcEpoch gc_epoch) {
   const PutSession session = store_.get_put_session();
   if (gc_epoch == gc_epoch_ && session == put_session_) co_return Status();
-  const Status status = co_await store_.retain(stored_hashes_, gc_epoch);
+  const Status status = co_await retain_stored_objects(gc_epoch);
   if (absl::IsNotFound(status) && session != put_session_) {
     co_return make_error(status.code(), "unpublished objects are gone after a node's restart: {}",
                          status);

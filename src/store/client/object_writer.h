@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "runtime/semaphore.h"
 #include "store/object_store.h"
 
 namespace varve::store {
@@ -30,17 +31,30 @@ class ObjectWriter {
   Task<Status> flush_if_full();
   // Puts the queued objects. The last call, after all others have returned, confirms all objects.
   Task<Status> flush();
+  // Flushes writers with one put. They share a store, and none uses a reserve.
+  static Task<Status> flush_together(std::vector<ObjectWriter*> writers);
   // Flushes, and records the durable offsets of all objects. It precedes the transaction that
   // publishes their root. kNotFound means that an object is gone and the work must be redone.
   Task<Status> prepare_publication();
   // Moves flushed work to a later epoch, after the publishing transaction has lost the race with a
   // collection cycle, and to the present PutSession. kNotFound is as above.
   Task<Status> renew(GcEpoch gc_epoch);
+  // Retains for gc_epoch the objects that are stored so far, which a renewal then need not repeat.
+  // It may run beside the work.
+  Task<Status> retain_stored_objects(GcEpoch gc_epoch);
+  size_t get_queued_bytes() const { return queued_bytes_; }
   std::span<const Hash> get_stored_hashes() const { return stored_hashes_; }
   GcEpoch get_gc_epoch() const { return gc_epoch_; }
   PutSession get_put_session() const { return put_session_; }
 
  private:
+  // The first hash_count of stored_hashes_ have been retained in this epoch and session.
+  struct Retention {
+    GcEpoch gc_epoch{};
+    PutSession session{};
+    size_t hash_count = 0;
+  };
+
   ObjectStore& store_;
   GcEpoch gc_epoch_;
   PutSession put_session_;
@@ -49,6 +63,8 @@ class ObjectWriter {
   size_t queued_bytes_ = 0;
   std::vector<Hash> stored_hashes_;
   Status first_error_;
+  Retention retention_;
+  Semaphore retention_mutex_{1};
 };
 
 }  // namespace varve::store

@@ -17,9 +17,10 @@ constexpr size_t max_slice_hash_count = 1024;
 // The objects of one put, apart from locators, that are replicated at a time. Log batches queue
 // behind them in the network and on the devices.
 constexpr size_t max_replicated_payload_count = 2560;
-constexpr size_t retained_hashes_per_node = 128;
+constexpr size_t retained_hashes_per_node = 256;
 constexpr size_t max_retain_concurrency = 4;
 constexpr size_t max_rewrite_count = 128;
+constexpr size_t max_rewritten_block_count = 4096;
 
 // Records the removed objects in duplicates, unless that is null.
 Task<> remove_duplicates(Runtime& runtime, std::vector<EncodedObject>& objects,
@@ -167,11 +168,19 @@ Task<Status> StoreClient::retain_slice(std::span<const Hash> hashes, GcEpoch gc_
   if (!unconfirmed_hashes.empty() && !placement_.get_table()->groups.empty()) {
     StorePeers::Request request{.priority = Priority::fold, .gc_epoch = gc_epoch};
     request.object_class = ObjectClass::metadata;
-    VARVE_CO_ASSIGN_OR_RETURN(unconfirmed_hashes,
+    VARVE_CO_ASSIGN_OR_RETURN(BlockPutter::UnconfirmedHashes unconfirmed,
                               co_await block_putter_.retain_blocks(request, unconfirmed_hashes));
+    unconfirmed_hashes = std::move(unconfirmed.other_objects);
+    // One late or failed node leaves most stripes unconfirmed, so these can be a whole fold.
+    for (const auto slice : split_into_slices(std::span(unconfirmed.striped_blocks), max_rewritten_block_count)) {
+      VARVE_CO_ASSIGN_OR_RETURN(auto blocks, co_await load_objects(slice));
+      request.priority = Priority::client;
+      VARVE_CO_RETURN_IF_ERROR(co_await block_putter_.put_blocks(request, std::move(blocks), /*skips_lookup=*/true));
+    }
   }
   for (const auto slice : split_into_slices(std::span(unconfirmed_hashes), max_rewrite_count)) {
-    VARVE_CO_RETURN_IF_ERROR(co_await rewrite_objects(slice, gc_epoch));
+    VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await load_objects(slice));
+    VARVE_CO_RETURN_IF_ERROR(co_await put(std::move(objects), ObjectClass::metadata, gc_epoch, Priority::client));
   }
   co_return Status();
 }
@@ -216,14 +225,15 @@ Task<std::vector<Hash>> StoreClient::find_unconfirmed_hashes(std::span<const Has
   co_return unconfirmed_hashes;
 }
 
-Task<Status> StoreClient::rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch) {
+Task<Result<std::vector<EncodedObject>>> StoreClient::load_objects(std::span<const Hash> hashes) {
   Result<std::vector<Buffer>> contents =
       co_await get_many(std::vector(hashes.begin(), hashes.end()), CachePolicy::bypass);
   // The caller can redo its work, which is better than waiting for a node that may have a copy.
   if (!contents.ok()) co_return Status(StatusCode::kNotFound, contents.status().message());
   std::vector<EncodedObject> objects = co_await run_in_worker(
       [contents = *std::move(contents)] { return encode_objects(contents); });
-  co_return co_await put(std::move(objects), ObjectClass::metadata, gc_epoch, Priority::client);
+  co_await remove_duplicates(context_.runtime, objects, nullptr);
+  co_return objects;
 }
 
 bool StoreClient::is_full() const {

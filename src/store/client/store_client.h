@@ -89,7 +89,8 @@ class StoreClient : public ObjectStore {
   Task<Status> replicate_part(StorePeers::Request request, std::span<EncodedObject> objects);
   Task<Status> retain_slice(std::span<const Hash> hashes, GcEpoch gc_epoch);
   Task<std::vector<Hash>> find_unconfirmed_hashes(std::span<const Hash> hashes, GcEpoch gc_epoch);
-  Task<Status> rewrite_objects(std::span<const Hash> hashes, GcEpoch gc_epoch);
+  // Returns each object once, for another put.
+  Task<Result<std::vector<EncodedObject>>> load_objects(std::span<const Hash> hashes);
 
   meta::NodeContext context_;
   ObjectCache& cache_;
