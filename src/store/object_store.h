@@ -50,6 +50,13 @@ struct ScannedBlocks {
   std::shared_ptr<void> reservation;  // Accounts for their memory.
 };
 
+// The devices' bytes of a typical store node, per disk server.
+struct ClientSpace {
+  uint64_t free_bytes = UINT64_MAX;  // Until the node is full, which leaves the reserve of folds.
+  uint64_t capacity_bytes = UINT64_MAX;
+  bool may_collection_free_space = false;
+};
+
 class PayloadStripes;
 
 // The content-addressed store, as one event loop sees it. Requests from concurrent calls are
@@ -119,6 +126,7 @@ class ObjectStore {
   // Estimates the bytes of new blocks that the store can still accept, per store node. Servers keep
   // their backlog below it, since acknowledged writes that do not fit could never be folded.
   virtual uint64_t estimate_headroom_per_node() const = 0;
+  virtual ClientSpace estimate_client_space() const { return {}; }
   // The store nodes, to each of which a large put sends messages.
   virtual size_t get_node_count() const { return 1; }
 

@@ -106,6 +106,12 @@ class ThreadAssignment {
     reserved_headroom_bytes_ -= bytes;
   }
 
+  // The sum of the backlogs that the threads have reported, which share the store's headroom.
+  uint64_t get_backlog_bytes() const { return backlog_bytes_.load(std::memory_order_relaxed); }
+  void report_backlog(uint64_t previous_bytes, uint64_t bytes) {
+    backlog_bytes_.fetch_add(bytes - previous_bytes, std::memory_order_relaxed);
+  }
+
  private:
   std::vector<std::atomic<bool>> is_busy_;
   // As of the last report_load.
@@ -115,6 +121,7 @@ class ThreadAssignment {
   mutable std::mutex mutex_;
   std::vector<std::vector<DiskId>> disk_ids_;
   uint64_t reserved_headroom_bytes_ = 0;
+  std::atomic<uint64_t> backlog_bytes_ = 0;
 };
 
 }  // namespace varve::disk

@@ -4,6 +4,7 @@
 #include <absl/numeric/int128.h>
 
 #include "base/safety_rule.h"
+#include "store/placement/partition_table.h"
 
 namespace varve::disk {
 
@@ -18,6 +19,10 @@ constexpr uint64_t reserve_divisor = 16;
 constexpr Duration pacing_period = 8s;
 // A large write waits no longer than this for its turn while backlog space is free.
 constexpr Duration max_pacing_interval = 250ms;
+// Writes are paced below this much free space per store node, and below half of its capacity.
+constexpr uint64_t store_pacing_threshold = gibibyte;
+constexpr Duration max_store_pacing_interval = 750ms;
+constexpr Duration max_awaited_retention = 1min;
 // Paced writes catch up by this much, so that a late timer costs no throughput.
 constexpr Duration pacing_burst = 10ms;
 constexpr Duration min_pacing_sleep = 1ms;
@@ -44,11 +49,25 @@ uint64_t scale_bytes(uint64_t bytes, uint64_t numerator, uint64_t denominator) {
   return absl::Uint128Low64(absl::uint128(bytes) * numerator / denominator);
 }
 
+// The rate is unlimited at threshold_bytes, and tends to free_bytes per pacing_period as they run
+// out. So it settles at the rate at which space is freed, and decays exponentially without any.
+double compute_seconds_per_byte(uint64_t free_bytes, uint64_t threshold_bytes) {
+  if (free_bytes >= threshold_bytes) return 0;
+  return pacing_period / 1.0s *
+         (1 / (static_cast<double>(free_bytes) + 0.5) - 1 / static_cast<double>(threshold_bytes));
+}
+
+bool is_history_expiring(const OwnedDisk& disk) {
+  return Duration(disk.get_settings().retention_ns()) <= max_awaited_retention ||
+         disk.history->get_head().oldest_sequence > SequenceNumber{};
+}
+
 }  // namespace
 
 bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_size) {
   const uint64_t cost = compute_write_cost(payload_size);
   const bool is_guaranteed = charge_guarantee(disk, cost);
+  report_backlog();
   if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
   if (context_.store.awaits_nodes_with_space() || exceeds_thread_headroom(payload_size))
     return false;
@@ -101,7 +120,7 @@ bool AdmissionController::exceeds_thread_headroom(uint64_t payload_size) const {
   return payload_size > min_unfolded_bytes && payload_size > estimate_thread_headroom();
 }
 
-// The reservations of a node's threads get the half of its headroom that their backlogs leave.
+// The reservations of a node's threads get the part of its headroom that their backlogs leave.
 Task<> AdmissionController::reserve_headroom(const OwnedDisk& disk, uint64_t payload_size) {
   // One full or draining node among the first samples gives an estimate near zero. A write is
   // refused only once a whole set of samples has confirmed the estimate.
@@ -114,7 +133,7 @@ Task<> AdmissionController::reserve_headroom(const OwnedDisk& disk, uint64_t pay
       if (context_.store.is_full() || context_.runtime.get_monotonic_time() >= refusal_time)
         co_return;
     } else if (context_.thread_assignment.try_reserve_headroom(
-                   payload_size, context_.store.estimate_headroom_per_node() / 2)) {
+                   payload_size, subtract_saturating(context_.store.estimate_headroom_per_node(), estimate_node_backlog_headroom()))) {
       reserved_headroom_bytes_ += payload_size;
       co_return;
     }
@@ -185,6 +204,7 @@ void AdmissionController::add_recovered_entries(OwnedDisk& disk) {
 
 void AdmissionController::notify_capacity() {
   if (writer_.is_fenced()) release_headroom();
+  report_backlog();
   may_trims_proceed_.notify_all();
   queue_.notify_next();
 }
@@ -214,6 +234,7 @@ void AdmissionController::end_fold(const std::map<DiskId, std::shared_ptr<OwnedD
         recovered_bytes_ += count_recovered_bytes(*disk);
     }
   }
+  expects_garbage_ = std::ranges::any_of(disks, [](const auto& entry) { return is_history_expiring(*entry.second); });
   if (is_committed) overdraft_bytes_ -= fold_.repaid_bytes;
   overdraft_bytes_ = std::min(overdraft_bytes_, recovered_bytes_);
   if (backlog_.get_total_bytes() <= get_max_unfolded_bytes()) release_headroom();
@@ -221,16 +242,45 @@ void AdmissionController::end_fold(const std::map<DiskId, std::shared_ptr<OwnedD
   notify_capacity();
 }
 
-// As the store fills, the backlogs of a node's threads shrink to half of its headroom in total, so
-// that every acknowledged write can still be folded once the cluster is full.
+// Each thread of a node can take this much at any moment, whatever the others do.
 uint64_t AdmissionController::estimate_thread_headroom() const {
   return context_.store.estimate_headroom_per_node() / 2 /
          context_.thread_assignment.get_thread_count();
 }
 
+// As the store fills, the backlogs shrink so that every acknowledged write can still be folded,
+// even as three uncompressed copies, into the free space and half of the reserve of folds.
+uint64_t AdmissionController::estimate_node_backlog_headroom() const {
+  const uint64_t headroom_bytes = context_.store.estimate_headroom_per_node();
+  return headroom_bytes / 2 +
+         std::min(headroom_bytes, context_.store.estimate_client_space().free_bytes / store::copy_count) / 2;
+}
+
+// A thread takes what the others do not use, but leaves each a quarter of an equal share.
+uint64_t AdmissionController::estimate_backlog_headroom() const {
+  const ThreadAssignment& threads = context_.thread_assignment;
+  const uint64_t node_bytes = estimate_node_backlog_headroom();
+  const uint64_t min_bytes = node_bytes / threads.get_thread_count() / 4;
+  const uint64_t unavailable_bytes = threads.get_backlog_bytes() - reported_backlog_bytes_ +
+                                     (threads.get_thread_count() - 1) * min_bytes;
+  return std::max(min_bytes, subtract_saturating(node_bytes, unavailable_bytes));
+}
+
+// Only a change that matters is reported, so the threads of a store with space share no writes.
+void AdmissionController::report_backlog() {
+  constexpr uint64_t precision_divisor = 256;
+  const uint64_t bytes = writer_.is_fenced() ? 0 : backlog_.get_total_bytes();
+  const auto [min_bytes, max_bytes] = std::minmax(bytes, reported_backlog_bytes_);
+  if (max_bytes == min_bytes ||
+      (bytes > 0 && max_bytes - min_bytes < context_.store.estimate_headroom_per_node() / precision_divisor)) {
+    return;
+  }
+  context_.thread_assignment.report_backlog(std::exchange(reported_backlog_bytes_, bytes), bytes);
+}
+
 uint64_t AdmissionController::get_max_unfolded_bytes() const {
   return std::min(context_.scale_fold_size(context_.options.max_unfolded_bytes),
-                  std::max(estimate_thread_headroom(), min_unfolded_bytes));
+                  std::max(estimate_backlog_headroom(), min_unfolded_bytes));
 }
 
 // A trim lets a guest free space, so it may use the reserve of folds, but not that of expiry. Each
@@ -267,17 +317,33 @@ uint64_t AdmissionController::get_pacing_threshold() const {
   return get_max_unfolded_bytes() * 5 / 16;
 }
 
-bool AdmissionController::is_pacing() const { return get_free_bytes() < get_pacing_threshold(); }
+double AdmissionController::compute_backlog_pace() const {
+  return compute_seconds_per_byte(get_free_bytes(), get_pacing_threshold());
+}
 
-// The rate is unlimited at the threshold, and tends to free_bytes per pacing_period as they run
-// out. So it settles at the fold's rate, and decays exponentially while the fold makes no progress.
+// At the limit, all writes stop until a collection cycle has freed space. Without garbage, a delay
+// would only postpone their ENOSPC.
+double AdmissionController::compute_store_pace() const {
+  if (!expects_garbage_) return 0;
+  const store::ClientSpace space = context_.store.estimate_client_space();
+  if (!space.may_collection_free_space || !is_rule_enforced("disk.writes_are_paced_by_free_space"))
+    return 0;
+  return compute_seconds_per_byte(subtract_saturating(space.free_bytes, backlog_.get_total_bytes()),
+                                  std::min(store_pacing_threshold, space.capacity_bytes / 2));
+}
+
+bool AdmissionController::is_pacing() const {
+  return compute_backlog_pace() > 0 || compute_store_pace() > 0;
+}
+
 Duration AdmissionController::compute_pacing_interval(uint64_t cost) const {
-  if (!is_pacing() || writer_.is_fenced() || !is_rule_enforced("disk.writes_are_paced")) return {};
-  const double free_bytes = std::max(static_cast<double>(get_free_bytes()), 1.0);
-  const auto interval = pacing_period * static_cast<double>(cost) *
-                        (1 / free_bytes - 1 / static_cast<double>(get_pacing_threshold()));
-  return interval < max_pacing_interval ? std::chrono::duration_cast<Duration>(interval)
-                                        : max_pacing_interval;
+  if (writer_.is_fenced() || !is_rule_enforced("disk.writes_are_paced")) return {};
+  const auto compute_interval = [&](double seconds_per_byte, Duration max_interval) {
+    const auto interval = 1.0s * seconds_per_byte * static_cast<double>(cost);
+    return interval < max_interval ? std::chrono::duration_cast<Duration>(interval) : max_interval;
+  };
+  return std::max(compute_interval(compute_backlog_pace(), max_pacing_interval),
+                  compute_interval(compute_store_pace(), max_store_pacing_interval));
 }
 
 // A write that will be refused needs no backlog space.

@@ -30,7 +30,7 @@ class AdmissionController {
   // fold may need, once payload_size more bytes are in such stripes.
   bool has_space_for_stripes(uint64_t payload_size) const {
     return Backlog::striped_bytes_divisor * backlog_.get_total_bytes() + payload_size <=
-           estimate_thread_headroom();
+           estimate_backlog_headroom();
   }
   // Adds the cost of the blocks that range covers in part, which the fold must read.
   void charge_partial_blocks(DiskAdmission& disk, ByteRange range);
@@ -81,6 +81,10 @@ class AdmissionController {
   };
 
   uint64_t estimate_thread_headroom() const;
+  // The bytes that the backlogs of all threads of the node, and of this one, may have.
+  uint64_t estimate_node_backlog_headroom() const;
+  uint64_t estimate_backlog_headroom() const;
+  void report_backlog();
   // True if a write needs a reservation of the node's headroom, since the thread's share is less.
   bool exceeds_thread_headroom(uint64_t payload_size) const;
   // Returns without a reservation if the write needs none, or will be refused.
@@ -91,6 +95,9 @@ class AdmissionController {
   uint64_t get_free_bytes() const;
   // Writes are paced while get_free_bytes is below the result.
   uint64_t get_pacing_threshold() const;
+  // Returns the seconds per byte of a write, or zero, that the backlog and the store each require.
+  double compute_backlog_pace() const;
+  double compute_store_pace() const;
   bool is_pacing() const;
   // Returns the time that a write of cost waits after the last paced one.
   Duration compute_pacing_interval(uint64_t cost) const;
@@ -117,6 +124,8 @@ class AdmissionController {
   uint64_t used_reserve_bytes_ = 0;
   uint64_t reserve_clock_ = 0;  // See DiskAdmission::reserve_tag.
   uint64_t reserved_headroom_bytes_ = 0;
+  uint64_t reported_backlog_bytes_ = 0;
+  bool expects_garbage_ = false;  // A disk's history expires, or will within a minute.
   RunningFold fold_;
   uint64_t recovered_bytes_ = 0;
   uint64_t overdraft_bytes_ = 0;  // The part of recovered_bytes_ that takes no backlog space.

@@ -269,6 +269,23 @@ uint64_t StoreClient::estimate_headroom_per_node() const {
   return static_cast<uint64_t>(byte_count * peers_.get_store_nodes_per_server());
 }
 
+ClientSpace StoreClient::estimate_client_space() const {
+  const std::optional<uint64_t> headroom_bytes = peers_.get_headroom_bytes();
+  if (!headroom_bytes) return {};
+  const PartitionTable& table = *placement_.get_table();
+  auto& [version, capacity_bytes] = mean_capacity_;
+  if (std::exchange(version, table.version) != table.version) {
+    capacity_bytes = 0;
+    for (const auto& [id, member] : table.members)
+      capacity_bytes += member.capacity_bytes / table.members.size();
+  }
+  const auto scale = [&](uint64_t bytes) {
+    return static_cast<uint64_t>(bytes * peers_.get_store_nodes_per_server());
+  };
+  return {scale(subtract_saturating(*headroom_bytes, compute_fold_reserve(capacity_bytes))),
+          scale(capacity_bytes), placement_.may_collection_free_space()};
+}
+
 Task<> StoreClient::wait_for_table() {
   while (placement_.get_table()->version == TableVersion{}) co_await placement_.wait_for_change();
 }

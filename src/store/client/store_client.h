@@ -43,6 +43,7 @@ class StoreClient : public ObjectStore {
   bool is_full() const override;
   bool awaits_nodes_with_space() const override;
   uint64_t estimate_headroom_per_node() const override;
+  ClientSpace estimate_client_space() const override;
   size_t get_node_count() const override { return placement_.get_table()->members.size(); }
 
   // From now on, puts, retains and gets that bypass the cache run on the loop of delegate as
@@ -110,6 +111,8 @@ class StoreClient : public ObjectStore {
                             std::bind_front(&StoreClient::replicate_records, this)};
   PayloadStripes payload_stripes_{context_, placement_, peers_, *this, block_putter_, options_};
   mutable std::optional<MonotonicTime> space_deadline_;  // Of awaits_nodes_with_space.
+  // The mean capacity of the members of the table with that version.
+  mutable std::pair<TableVersion, uint64_t> mean_capacity_{};
   StoreClient* delegate_ = nullptr;
   TaskGroup* delegate_tasks_ = nullptr;
   std::vector<StoreClient*> siblings_;

@@ -15,10 +15,6 @@ uint64_t compute_size(const SpaceReserve& reserve, uint64_t capacity_bytes) {
   return std::min(static_cast<uint64_t>(reserve.fraction * capacity_bytes), reserve.max_bytes);
 }
 
-uint64_t compute_fold_reserve(uint64_t capacity_bytes) {
-  return compute_size(LocalStoreOptions().fold_reserve, capacity_bytes);
-}
-
 uint64_t compute_client_reserve(uint64_t capacity_bytes) {
   return std::max(compute_fold_reserve(capacity_bytes),
                   capacity_bytes / capacity_per_client_reserve_byte);
@@ -34,6 +30,10 @@ uint64_t compute_usable_bytes(const StoreReport& report) {
 }
 
 }  // namespace
+
+uint64_t compute_fold_reserve(uint64_t capacity_bytes) {
+  return compute_size(LocalStoreOptions().fold_reserve, capacity_bytes);
+}
 
 uint64_t compute_narrowing_floor(uint64_t capacity_bytes) {
   return compute_fold_reserve(capacity_bytes) + compute_client_reserve(capacity_bytes);

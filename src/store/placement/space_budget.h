@@ -8,6 +8,8 @@
 // How much space clients and the work that restores redundancy may take. It performs no I/O.
 namespace varve::store {
 
+// The headroom_bytes at which a node of capacity_bytes is full.
+uint64_t compute_fold_reserve(uint64_t capacity_bytes);
 // The headroom_bytes that narrowing leaves to clients and folds, on a node of capacity_bytes.
 uint64_t compute_narrowing_floor(uint64_t capacity_bytes);
 // Likewise for repair, while has_departing_store_nodes. It is lower, since repair restores the
