@@ -55,6 +55,17 @@ TEST(MergePolicyTest, ChoosesTheLongestRunOfSimilarSizes) {
   EXPECT_EQ(range.first_index + range.count, 5);
 }
 
+TEST_F(LayerMergeTest, NewLayersAreReadAndMergedWithoutTheStore) {
+  ModelDisk& disk = create_disk(64);
+  for (int count = 0; count < 3; ++count) write_blocks(disk, 0, 50);
+  ASSERT_OK(fold_entries(disk));
+  const MergePlan plan = disk.get_history().plan_merge().value();
+  store.counters = {};
+  ASSERT_OK(run(disk.get_history().get_block_map().get_hashes(0, 64)));
+  ASSERT_OK(run(merge_layers(context, plan, writer)));
+  EXPECT_EQ(store.counters.get_call_count, 0);
+}
+
 TEST_F(LayerMergeTest, StacksStayShallowThroughClonesImagesAndRestores) {
   ModelDisk* disk = &create_disk(4000);
   for (uint64_t layer_index = 0; layer_index < 100; ++layer_index) {

@@ -478,6 +478,21 @@ TEST(StripeTest, DeduplicatesAgainstReplicasStripesAndConcurrentPuts) {
   for (const EncodedObject& block : blocks) ASSERT_EQ(cluster.find_records(block.hash).size(), 1);
 }
 
+TEST(StripeTest, RetainedBlocksOfAnIncompleteStripeGetAnotherStripe) {
+  StripeCluster cluster;
+  const auto blocks = cluster.create_objects(300);
+  ASSERT_OK(cluster.put(blocks));
+  const FragmentId fragment_id = cluster.get_locator(blocks.front()).fragment_id;
+  cluster.drop_fragment(fragment_id);
+  const GcEpoch epoch = cluster.begin_epoch();
+  ASSERT_OK(cluster.call(cluster.get_client().retain(collect_hashes(blocks), epoch)));
+  for (const EncodedObject& block : blocks)
+    ASSERT_FALSE(cluster.find_records(block.hash).contains(block.hash));
+  cluster.collect_garbage(epoch, {});
+  ASSERT_OK(cluster.run(cluster.start_collection(epoch, {}).wait_for_value()));
+  EXPECT_OK(cluster.read_and_compare(blocks));
+}
+
 TEST(StripeTest, CollectionCopiesSurvivorsAndLeavesNothingElse) {
   StripeCluster cluster;
   auto blocks = put_stripes(cluster, 6, 200);

@@ -6,6 +6,7 @@
 
 #include "base/compression.h"
 #include "base/encoding.h"
+#include "base/slices.h"
 #include "log/payload_compression.h"
 #include "runtime/combinators.h"
 
@@ -14,6 +15,8 @@ namespace varve::disk {
 namespace {
 
 constexpr size_t max_loaded_block_count = 512;  // Per request.
+// A busy unaligned disk has thousands of partial blocks, and each request takes several round trips.
+constexpr size_t max_concurrent_load_count = 8;
 constexpr size_t max_concurrent_search_count = 64;
 constexpr size_t blocks_per_step = 32;
 constexpr size_t payload_prefetch_distance = 8;
@@ -71,25 +74,31 @@ Task<Status> EntryConverter::load_versions(store::ObjectStore& store,
                                            const history::BlockMap& block_map, uint64_t block) {
   if (!partial_blocks_.at(block).version.empty()) co_return Status();
   std::vector<uint64_t> addresses;
-  for (; !unloaded_blocks_.empty() && addresses.size() < max_loaded_block_count;
+  for (; !unloaded_blocks_.empty() && addresses.size() < max_concurrent_load_count * max_loaded_block_count;
        unloaded_blocks_.pop_front()) {
     const auto partial = partial_blocks_.find(unloaded_blocks_.front());
     if (partial != partial_blocks_.end() && partial->second.version.empty())
       addresses.push_back(partial->first);
   }
   std::ranges::sort(addresses);
-  auto hashes = co_await block_map.get_hashes_at(addresses);
-  if (accepts_lost_blocks_ && absl::IsNotFound(hashes.status())) {
-    hashes = co_await load_each(addresses, lost_block_hash, [&](std::vector<uint64_t> address) {
-      return block_map.get_hashes_at(std::move(address));
-    });
-  }
-  VARVE_CO_RETURN_IF_ERROR(hashes);
-  VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
-                            co_await load_blocks(store, *std::move(hashes)));
-  for (size_t index = 0; index < addresses.size(); ++index)
-    set_version(partial_blocks_.at(addresses[index]), std::move(versions[index]));
-  co_return Status();
+  const auto slices = split_into_slices(std::span(addresses), max_loaded_block_count);
+  const auto load_slice = [&](size_t slice_index) -> Task<Status> {
+    co_await yield_if_due(Priority::fold);
+    const std::vector<uint64_t> slice(slices[slice_index].begin(), slices[slice_index].end());
+    auto hashes = co_await block_map.get_hashes_at(slice);
+    if (accepts_lost_blocks_ && absl::IsNotFound(hashes.status())) {
+      hashes = co_await load_each(slice, lost_block_hash, [&](std::vector<uint64_t> address) {
+        return block_map.get_hashes_at(std::move(address));
+      });
+    }
+    VARVE_CO_RETURN_IF_ERROR(hashes);
+    VARVE_CO_ASSIGN_OR_RETURN(std::vector<Buffer> versions,
+                              co_await load_blocks(store, *std::move(hashes)));
+    for (size_t index = 0; index < slice.size(); ++index)
+      set_version(partial_blocks_.at(slice[index]), std::move(versions[index]));
+    co_return Status();
+  };
+  co_return co_await for_each_concurrently(slices.size(), max_concurrent_load_count, load_slice);
 }
 
 Task<Result<std::vector<Buffer>>> EntryConverter::load_blocks(store::ObjectStore& store,

@@ -393,10 +393,14 @@ Priority FoldPipeline::get_priority() const {
 }
 
 BlockUploader::Options FoldPipeline::get_uploader_options() {
+  const uint64_t max_threshold_bytes =
+      stream_.context.scale_fold_size(stream_.context.options.fold_threshold_bytes);
   return {.get_priority = [this] { return get_priority(); },
           .is_pipelined =
-              [this] {
-                return stream_.admission.is_lagging() || has_unserved_request() ||
+              [this, max_threshold_bytes] {
+                // A cut beyond the threshold has had to wait for the previous fold.
+                return last_cut_bytes_ > max_threshold_bytes + max_threshold_bytes / 8 ||
+                       stream_.admission.is_lagging() || has_unserved_request() ||
                        get_priority() == Priority::client;
               },
           .report_progress =
