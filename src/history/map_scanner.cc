@@ -49,9 +49,9 @@ Task<Status> MapScanner::fetch_hash_pages(LoadedLeaf& leaf) {
     if (leaf.hash_pages.back() == nullptr) missing_hashes.push_back(hash);
   }
   if (missing_hashes.empty()) co_return Status();
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const std::vector<Buffer> objects,
-      co_await context_.get_store().get_many(std::move(missing_hashes), store::CachePolicy::bypass));
+  VARVE_CO_ASSIGN_OR_RETURN(const std::vector<Buffer> objects,
+                            co_await context_.get_store().get_many(std::move(missing_hashes),
+                                                                   store::CachePolicy::bypass));
   co_await yield_if_due(Priority::fold);
   auto next_object = objects.begin();
   for (std::shared_ptr<const HashPage>& page : leaf.hash_pages) {

@@ -212,12 +212,13 @@ TEST_P(FullClusterSimulationTest, WritesWaitForCollection) {
 TEST_P(FullClusterSimulationTest, NoWriteWaitsASecondForCollection) {
   cluster_.run_for(10s);
   ASSERT_OK(create_disk("large", 1s));
-  expect_rule_is_necessary("disk.writes_are_paced_by_free_space", "a write waited", [&]() -> Status {
-    VARVE_RETURN_IF_ERROR(overwrite_disk(node_count * store_capacity_bytes / write_size));
-    if (max_latency_ <= 1s) return {};
-    return make_error(StatusCode::kInternal, "a write waited for latency_ms={}",
-                      max_latency_ / 1ms);
-  });
+  expect_rule_is_necessary(
+      "disk.writes_are_paced_by_free_space", "a write waited", [&]() -> Status {
+        VARVE_RETURN_IF_ERROR(overwrite_disk(node_count * store_capacity_bytes / write_size));
+        if (max_latency_ <= 1s) return {};
+        return make_error(StatusCode::kInternal, "a write waited for latency_ms={}",
+                          max_latency_ / 1ms);
+      });
 }
 
 TEST_P(FullClusterSimulationTest, WritesFailOnceCollectionHasFreedNothing) {

@@ -28,7 +28,8 @@ BlockUploader::Slice BlockUploader::encode_slice(Slice slice) {
 void BlockUploader::add_block(BlockPosition position, Buffer block, Hash& hash,
                               uint32_t& stored_bytes, const Hash& known_hash) {
   slice_.destinations.push_back({position, slice_.blocks.size(), &hash, &stored_bytes});
-  slice_.blocks.push_back({.hash = known_hash, .bytes = std::move(block), .lifetime_class = position.lifetime_class});
+  slice_.blocks.push_back(
+      {.hash = known_hash, .bytes = std::move(block), .lifetime_class = position.lifetime_class});
   hash = Hash{};
 }
 

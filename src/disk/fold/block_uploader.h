@@ -9,7 +9,8 @@
 namespace varve::disk {
 
 // Hashes, compresses and puts the block versions of one fold, in slices that are sorted by
-// lifetime, disk and address. Worker threads do the computation, so one hot disk can use several cores.
+// lifetime, disk and address. Worker threads do the computation, so one hot disk can use several
+// cores.
 class BlockUploader {
  public:
   struct BlockPosition {

@@ -15,7 +15,8 @@ namespace varve::disk {
 namespace {
 
 constexpr size_t max_loaded_block_count = 512;  // Per request.
-// A busy unaligned disk has thousands of partial blocks, and each request takes several round trips.
+// A busy unaligned disk has thousands of partial blocks, and each request takes several round
+// trips.
 constexpr size_t max_concurrent_load_count = 8;
 constexpr size_t max_concurrent_search_count = 64;
 constexpr size_t blocks_per_step = 32;
@@ -53,7 +54,8 @@ Task<Result<std::vector<Value>>> load_each(const std::vector<Key>& keys, Value l
 
 void EntryConverter::add_change(history::HistoryEntry entry, const Buffer* payload,
                                 ByteSpan known_hashes, std::vector<bool> is_overwritten) {
-  const Change& change = changes_.emplace_back(Change{std::move(entry), payload, known_hashes, std::move(is_overwritten)});
+  const Change& change = changes_.emplace_back(
+      Change{std::move(entry), payload, known_hashes, std::move(is_overwritten)});
   if (change.entry.operation != Operation::write && !is_zeroing(change.entry.operation)) return;
   for (const uint64_t block : change.get_range().get_partial_blocks()) {
     if (partial_blocks_[block].remaining_patch_count++ == 0) unloaded_blocks_.push_back(block);
@@ -74,7 +76,8 @@ Task<Status> EntryConverter::load_versions(store::ObjectStore& store,
                                            const history::BlockMap& block_map, uint64_t block) {
   if (!partial_blocks_.at(block).version.empty()) co_return Status();
   std::vector<uint64_t> addresses;
-  for (; !unloaded_blocks_.empty() && addresses.size() < max_concurrent_load_count * max_loaded_block_count;
+  for (; !unloaded_blocks_.empty() &&
+         addresses.size() < max_concurrent_load_count * max_loaded_block_count;
        unloaded_blocks_.pop_front()) {
     const auto partial = partial_blocks_.find(unloaded_blocks_.front());
     if (partial != partial_blocks_.end() && partial->second.version.empty())
@@ -231,7 +234,8 @@ void EntryConverter::patch_block(Change& change, uint64_t block, ByteSpan bytes,
     hash = lost_block_hash;
     ++lost_block_count_;
   } else {
-    uploader.add_block(get_position(change, block), std::move(version), hash, change.patched_stored_bytes);
+    uploader.add_block(get_position(change, block), std::move(version), hash,
+                       change.patched_stored_bytes);
   }
 }
 

@@ -31,7 +31,8 @@ constexpr Duration stall_poll_interval = 1s;
 constexpr Duration space_poll_interval = 1s;
 constexpr const char* timeout_message = "timed out waiting for recent writes to be folded";
 
-// Returns for each block of a write whether a later visible entry touches it, or nothing if none is.
+// Returns for each block of a write whether a later visible entry touches it, or nothing if none
+// is.
 std::vector<bool> find_overwritten_blocks(UnfoldedEntries& entries, const UnfoldedEntry& entry) {
   std::vector<bool> is_overwritten;
   if (entry.header.operation != Operation::write || entry.header.has_reference)
@@ -42,7 +43,8 @@ std::vector<bool> find_overwritten_blocks(UnfoldedEntries& entries, const Unfold
            {first_block * block_size, range.get_end_block() * block_size}, SIZE_MAX)) {
     if (patch.sequence <= entry.header.sequence) continue;
     is_overwritten.resize(range.get_block_count());
-    std::fill_n(is_overwritten.begin() + static_cast<ptrdiff_t>(patch.range.get_first_block() - first_block),
+    std::fill_n(is_overwritten.begin() +
+                    static_cast<ptrdiff_t>(patch.range.get_first_block() - first_block),
                 patch.range.get_block_count(), true);
   }
   return is_overwritten;

@@ -133,7 +133,8 @@ Task<> AdmissionController::reserve_headroom(const OwnedDisk& disk, uint64_t pay
       if (context_.store.is_full() || context_.runtime.get_monotonic_time() >= refusal_time)
         co_return;
     } else if (context_.thread_assignment.try_reserve_headroom(
-                   payload_size, subtract_saturating(context_.store.estimate_headroom_per_node(), estimate_node_backlog_headroom()))) {
+                   payload_size, subtract_saturating(context_.store.estimate_headroom_per_node(),
+                                                     estimate_node_backlog_headroom()))) {
       reserved_headroom_bytes_ += payload_size;
       co_return;
     }
@@ -234,7 +235,8 @@ void AdmissionController::end_fold(const std::map<DiskId, std::shared_ptr<OwnedD
         recovered_bytes_ += count_recovered_bytes(*disk);
     }
   }
-  expects_garbage_ = std::ranges::any_of(disks, [](const auto& entry) { return is_history_expiring(*entry.second); });
+  expects_garbage_ = std::ranges::any_of(
+      disks, [](const auto& entry) { return is_history_expiring(*entry.second); });
   if (is_committed) overdraft_bytes_ -= fold_.repaid_bytes;
   overdraft_bytes_ = std::min(overdraft_bytes_, recovered_bytes_);
   if (backlog_.get_total_bytes() <= get_max_unfolded_bytes()) release_headroom();
@@ -253,7 +255,9 @@ uint64_t AdmissionController::estimate_thread_headroom() const {
 uint64_t AdmissionController::estimate_node_backlog_headroom() const {
   const uint64_t headroom_bytes = context_.store.estimate_headroom_per_node();
   return headroom_bytes / 2 +
-         std::min(headroom_bytes, context_.store.estimate_client_space().free_bytes / store::copy_count) / 2;
+         std::min(headroom_bytes,
+                  context_.store.estimate_client_space().free_bytes / store::copy_count) /
+             2;
 }
 
 // A thread takes what the others do not use, but leaves each a quarter of an equal share.
@@ -272,7 +276,8 @@ void AdmissionController::report_backlog() {
   const uint64_t bytes = writer_.is_fenced() ? 0 : backlog_.get_total_bytes();
   const auto [min_bytes, max_bytes] = std::minmax(bytes, reported_backlog_bytes_);
   if (max_bytes == min_bytes ||
-      (bytes > 0 && max_bytes - min_bytes < context_.store.estimate_headroom_per_node() / precision_divisor)) {
+      (bytes > 0 &&
+       max_bytes - min_bytes < context_.store.estimate_headroom_per_node() / precision_divisor)) {
     return;
   }
   context_.thread_assignment.report_backlog(std::exchange(reported_backlog_bytes_, bytes), bytes);

@@ -314,7 +314,7 @@ Task<Status> BlockPutter::write_new_blocks(const Put& put, std::span<const size_
 }
 
 Task<Result<BlockPutter::UnconfirmedHashes>> BlockPutter::retain_blocks(Request request,
-                                                           std::vector<Hash> hashes) {
+                                                                        std::vector<Hash> hashes) {
   auto copies = co_await fragments_.find_copies(request, find_copies_method, hashes);
   std::vector<bool> is_striped(hashes.size());
   for (size_t index = 0; index < hashes.size(); ++index)
@@ -327,7 +327,8 @@ Task<Result<BlockPutter::UnconfirmedHashes>> BlockPutter::retain_blocks(Request 
   UnconfirmedHashes unconfirmed;
   for (size_t index = 0; index < hashes.size(); ++index) {
     if (locators[index]) continue;
-    (is_striped[index] ? unconfirmed.striped_blocks : unconfirmed.other_objects).push_back(hashes[index]);
+    (is_striped[index] ? unconfirmed.striped_blocks : unconfirmed.other_objects)
+        .push_back(hashes[index]);
   }
   co_return unconfirmed;
 }

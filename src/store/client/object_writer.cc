@@ -65,9 +65,11 @@ Task<Status> ObjectWriter::prepare_publication() {
 Task<Status> ObjectWriter::retain_stored_objects(GcEpoch gc_epoch) {
   const Semaphore::Permit lock = co_await retention_mutex_.acquire();
   const Retention retention{gc_epoch, store_.get_put_session(), stored_hashes_.size()};
-  const bool is_continued = retention_.gc_epoch == gc_epoch && retention_.session == retention.session;
+  const bool is_continued =
+      retention_.gc_epoch == gc_epoch && retention_.session == retention.session;
   const auto hashes = get_stored_hashes().subspan(is_continued ? retention_.hash_count : 0);
-  VARVE_CO_RETURN_IF_ERROR(co_await store_.retain(std::vector(hashes.begin(), hashes.end()), gc_epoch));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await store_.retain(std::vector(hashes.begin(), hashes.end()), gc_epoch));
   retention_ = retention;
   co_return Status();
 }

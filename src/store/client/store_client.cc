@@ -172,15 +172,18 @@ Task<Status> StoreClient::retain_slice(std::span<const Hash> hashes, GcEpoch gc_
                               co_await block_putter_.retain_blocks(request, unconfirmed_hashes));
     unconfirmed_hashes = std::move(unconfirmed.other_objects);
     // One late or failed node leaves most stripes unconfirmed, so these can be a whole fold.
-    for (const auto slice : split_into_slices(std::span(unconfirmed.striped_blocks), max_rewritten_block_count)) {
+    for (const auto slice :
+         split_into_slices(std::span(unconfirmed.striped_blocks), max_rewritten_block_count)) {
       VARVE_CO_ASSIGN_OR_RETURN(auto blocks, co_await load_objects(slice));
       request.priority = Priority::client;
-      VARVE_CO_RETURN_IF_ERROR(co_await block_putter_.put_blocks(request, std::move(blocks), /*skips_lookup=*/true));
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await block_putter_.put_blocks(request, std::move(blocks), /*skips_lookup=*/true));
     }
   }
   for (const auto slice : split_into_slices(std::span(unconfirmed_hashes), max_rewrite_count)) {
     VARVE_CO_ASSIGN_OR_RETURN(auto objects, co_await load_objects(slice));
-    VARVE_CO_RETURN_IF_ERROR(co_await put(std::move(objects), ObjectClass::metadata, gc_epoch, Priority::client));
+    VARVE_CO_RETURN_IF_ERROR(
+        co_await put(std::move(objects), ObjectClass::metadata, gc_epoch, Priority::client));
   }
   co_return Status();
 }
