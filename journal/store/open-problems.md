@@ -9,6 +9,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - On 64 nodes, [a collection cycle computes to 61 h and a repair to 31 h](measurements/unit-costs.md), against targets of 12 and 4.
 - The [paging of filters and marks](decisions/index-memory.md#what-it-costs) has not been measured at a size at which it occurs by default.
 - A change of the first device, the return of a device, or a damaged page [rebuilds the whole index](decisions/index-through-device-changes.md) while the store serves nothing.
+- In the simulator, a store that was killed just after a cycle once reported a loss, because a recent pack was missing. Compaction had probably removed it. That costs a needless repair.
 - `RunInfo::has_keyed_checksums` holds a run's format, and should be renamed.
 
 ## Stripes
@@ -28,6 +29,8 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
 - A 2+2 stripe without garbage is widened only by `cluster gc` or when space is short.
 - While a member of a stripe is down, its blocks are stored again instead of deduplicated.
 - A partial stripe that exists when its group changes, or when all its members restart, stays until every lost node is removed.
+- The scrub compares only a random 4 KiB of a parity fragment with the data. The record's checksum covers all of it, so only a fault between the encoding and that checksum can stay unnoticed.
+  A whole comparison would send 2.2 times the stored bytes with 8+3. Comparing sums of each fragment's blocks would send little, but double the scrub's reads. A linear signature in the trailer would cost neither, and needs a new format.
 - A stripe that has lost every fragment is found only by a sample or a scrub.
 - `bench/production --erasure-coding --scenarios mixed` once had a write p99 of 9.6 s, on overloaded cores where af1c1a6 made no progress at all. It has not been repeated on a quiet machine.
 - The stalls of [the coded log](../log/decisions/coded-log.md) have been checked only in the simulator.

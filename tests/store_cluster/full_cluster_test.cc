@@ -254,6 +254,28 @@ TEST(FullClusterTest, ReturnOfALostNodeFreesTheSurplusCopies) {
   EXPECT_EQ(std::ranges::count(list_usage(cluster), true, &StoreUsage::is_full), 0);
 }
 
+// Its free space is only the share that it has yet to receive.
+TEST(FullClusterTest, JoiningNodeGainsNoPartitionsThatFullOwnersBlock) {
+  StoreCluster cluster(make_small_options());
+  const auto blocks = fill_to_ratio(cluster, 0.63);
+  cluster.get_store_host(NodeId{6}).kill();
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_LOST);
+  cluster.run_for(1min);
+  put_until_three_nodes_are_full(cluster);
+  ASSERT_OK(cluster.wipe_and_restart_node(NodeId{6}));
+  std::vector<simulator::LinkFilter> links;
+  for (const NodeId id : cluster.get_store_ids())
+    links.push_back({&cluster.get_store_host(id), &cluster.get_store_host(NodeId{6})});
+  const auto block_id = cluster.get_network().block(links);
+  cluster.set_node_state(NodeId{6}, meta::NODE_STATE_UP);
+  cluster.run_for(90s);
+  EXPECT_NEAR(cluster.read_status().nodes.at(NodeId{6}).owned_partition_count,
+              copy_count * partition_count / 5.0, 1);
+  cluster.get_network().unblock(block_id);
+  cluster.run_for(3min);
+  EXPECT_OK(cluster.check_repair(blocks));
+}
+
 TEST(FullClusterTest, FullNodeThatLeavesDoesNotBlockNarrowing) {
   for (const bool is_drained : {false, true}) {
     StripeCluster cluster;
@@ -328,6 +350,35 @@ TEST(FullClusterTest, RepairOfStripesAvoidsANodeThatOtherFilesHaveFilled) {
   cluster.remove_node(NodeId{6});
   cluster.run_for(3min);
   EXPECT_OK(cluster.wait_and_check_redundancy(blocks));
+}
+
+// The node fills after it has gained fragments of the departing one.
+TEST(FullClusterTest, StripeGroupLeavesAMemberThatFillsAfterALossOrADrain) {
+  for (const bool is_drained : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "is_drained=" << is_drained);
+    StripeCluster cluster({.store_node_count = 7});
+    StoreCluster::Objects blocks;
+    for (int stripe_count = 0; stripe_count < 60; ++stripe_count) {
+      const auto stripe_blocks = cluster.create_objects(30);
+      ASSERT_OK(cluster.put(stripe_blocks));
+      std::ranges::copy(stripe_blocks, std::back_inserter(blocks));
+    }
+    cluster.run_for(3s);
+    const TableVersion version = cluster.read_table().version;
+    cluster.get_store_host(NodeId{2}).pause();
+    is_drained ? set_draining(cluster, NodeId{6}, true) : cluster.remove_node(NodeId{6});
+    while (cluster.read_table().version == version) cluster.run_for(10ms);
+    limit_free_space(cluster, NodeId{2}, 0);
+    cluster.get_store_host(NodeId{2}).resume();
+    cluster.run_for(3min);
+    const StoreStatus status = cluster.read_status();
+    EXPECT_EQ(status.under_replicated_partition_count, 0);
+    if (is_drained) {
+      EXPECT_TRUE(status.nodes.at(NodeId{6}).is_drained);
+      cluster.remove_node(NodeId{6});
+    }
+    EXPECT_OK(cluster.check_redundancy(blocks));
+  }
 }
 
 // The node refuses the repair, and no later table moves the partitions that it has gained.

@@ -11,4 +11,4 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 **Tests.** `NodeIsRefilledOrDrainedBesideAFullNode`, and `RepairLeavesANodeThatFillsAfterTheLoss`, which was expected to fail.
 
 **Cost.** The moved partitions are copied whole, and return only with the next change of members. While a node is full during a repair or a drain, each update of the table asks all stores for their reports.
-A full member of a stripe group still cannot restore its own fragments.
+Stripe groups [do the same](full-member-lacks-fragments.md), and a [joining node is no target](joining-node-takes-blocked-partitions.md).

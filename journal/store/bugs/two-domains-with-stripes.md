@@ -8,7 +8,7 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: limit.
 
 **The bound.** Whatever survives any two of D domains stores at least D/(D−2) times the data: 1.67 times in five, against 1.375 for 8+3. An earlier version of this entry said "nearly as much as three copies", which was wrong.
 
-**The attempt.** Commit PROTOTYPE allows one fragment per domain from five domains on, and chooses the widest code that fits. With it, the finder's script lost none of 256 sampled blocks.
+**The attempt.** Commit e8171e9e allows one fragment per domain from five domains on, and chooses the widest code that fits. With it, the finder's script lost none of 256 sampled blocks.
 The table has the data that the real assignment's groups hold once the first node is full, in nodes' capacities.
 
 | nodes in each domain | code | holds | attempt's code | holds | stripes rewritten |

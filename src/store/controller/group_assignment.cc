@@ -107,6 +107,35 @@ class GroupAssigner {
     }
   }
 
+  // Returns whether any member has changed. No group comes to depend more on one failure domain.
+  bool replace_blocked_members(const BlockedPartitions& blocked) {
+    if (blocked.group_members.empty()) return false;
+    std::map<NodeId, double> loads;
+    const auto add_load = [&](NodeId id) {
+      if (candidates_.contains(id)) loads[id] += 1 / candidates_.at(id).weight;
+    };
+    for (const StripeGroup& group : groups_) std::ranges::for_each(group.members, add_load);
+    bool has_changed = false;
+    for (const auto& [group_index, member_id] : blocked.group_members) {
+      StripeGroup& group = groups_.at(group_index);
+      const auto member = std::ranges::find(group.members, member_id);
+      if (member == group.members.end()) continue;
+      std::optional<NodeId> target_id;
+      for (const NodeId id : blocked.target_ids) {
+        if (!candidates_.contains(id) || group.has_member(id)) continue;
+        const bool keeps_spread =
+            shares_domain(id, member_id) ||
+            count_domain_members(group, id) < count_domain_members(group, member_id);
+        if (keeps_spread && (!target_id || loads[id] < loads[*target_id])) target_id = id;
+      }
+      if (!target_id) continue;
+      *member = *target_id;
+      add_load(*target_id);
+      has_changed = true;
+    }
+    return has_changed;
+  }
+
  private:
   struct Candidate {
     size_t index = 0;
@@ -150,7 +179,7 @@ class GroupAssigner {
            candidates_.at(first).domain_index == candidates_.at(second).domain_index;
   }
 
-  // Includes member itself. Returns zero unless it is a candidate.
+  // Counts the members of group in the failure domain of member, which need not be one of them.
   size_t count_domain_members(const StripeGroup& group, NodeId member) const {
     return std::ranges::count_if(group.members,
                                  [&](NodeId id) { return shares_domain(id, member); });
@@ -248,13 +277,15 @@ void update_member_versions(const StripeGroup* previous, StripeGroup& group) {
 }  // namespace
 
 void assign_stripe_groups(const PartitionTable& previous, PartitionTable& table,
-                          const std::set<NodeId>& full_ids) {
+                          const std::set<NodeId>& full_ids, const BlockedPartitions& blocked) {
   GroupAssigner assigner(table, full_ids);
-  if (table.members == previous.members && table.layout == previous.layout &&
-      !assigner.has_unmarked_groups() && !assigner.has_unspread_groups())
+  if (table.members != previous.members || table.layout != previous.layout ||
+      assigner.has_unmarked_groups() || assigner.has_unspread_groups()) {
+    if (table.layout == BlockLayout::stripes) assigner.add_missing_groups();
+    for (const CodeChoice& choice : code_choices) assigner.assign_members(choice.code);
+  } else if (!assigner.replace_blocked_members(blocked)) {
     return;
-  if (table.layout == BlockLayout::stripes) assigner.add_missing_groups();
-  for (const CodeChoice& choice : code_choices) assigner.assign_members(choice.code);
+  }
   // A node that returns can make stripes decodable that the other members had given up.
   const bool has_new_member = std::ranges::any_of(
       table.members, [&](const auto& member) { return !previous.members.contains(member.first); });

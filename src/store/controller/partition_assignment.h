@@ -13,9 +13,11 @@ namespace varve::store {
 // Thread: any; it is pure computation, of some tens of milliseconds for 200 members.
 void assign_partitions(PartitionTable& table, const std::set<NodeId>& full_ids = {});
 
-// Partitions whose repair or handoff cannot end while members of full_ids own them.
+// Partitions and stripe groups whose repair or handoff cannot end while members of full_ids own
+// them.
 struct BlockedPartitions {
   PartitionSet partitions;
+  std::set<std::pair<GroupIndex, NodeId>> group_members;
   std::set<NodeId> full_ids;
   std::set<NodeId> target_ids;  // The members that have space for them.
 };

@@ -120,8 +120,20 @@ Task<Result<std::set<NodeId>>> list_avoided_members(meta::MetaStore& meta,
   co_return full_ids;
 }
 
+// Returns the median of the members' live bytes per owned partition.
+uint64_t compute_median_partition_bytes(const StoreStatus& status) {
+  std::vector<uint64_t> sizes;
+  for (const auto& [id, node] : status.nodes) {
+    if (node.owned_partition_count > 0)
+      sizes.push_back(node.report.live_bytes() / node.owned_partition_count);
+  }
+  std::ranges::sort(sizes);
+  return sizes.empty() ? 0 : sizes[sizes.size() / 2];
+}
+
 // A put replaces a full owner with a fallback node, but repair and handoff send only to owners. So
-// a partition leaves a full owner that refuses the copies on which its repair or a drain depends.
+// a partition leaves a full owner that refuses the copies on which its repair or a drain depends,
+// and a stripe group likewise.
 Task<BlockedPartitions> find_blocked_partitions(meta::NodeContext context,
                                                 const PartitionTable& table,
                                                 const RedundancyLedger& ledger) {
@@ -135,12 +147,17 @@ Task<BlockedPartitions> find_blocked_partitions(meta::NodeContext context,
   if (!full_keys.ok() || full_keys->entries.empty()) co_return blocked;
   const Result<StoreStatus> status = co_await get_store_status(context, report_timeout);
   if (!status.ok() || status->table_version != table.version) co_return blocked;
+  const uint64_t partition_bytes = compute_median_partition_bytes(*status);
   for (const auto& [id, node] : status->nodes) {
     const StoreReport& report = node.report;
     if (report.is_full()) blocked.full_ids.insert(id);
+    // A member that has just joined has yet to receive its share.
+    const uint64_t awaited_bytes =
+        subtract_saturating(partition_bytes * node.owned_partition_count, report.live_bytes());
     // Otherwise nearly full members would pass the partitions to each other without end.
     if (node.is_usable() && !report.is_full() &&
-        report.available_bytes() > compute_narrowing_floor(report.capacity_bytes()) * 3 / 2) {
+        report.available_bytes() >
+            awaited_bytes + compute_narrowing_floor(report.capacity_bytes()) * 3 / 2) {
       blocked.target_ids.insert(id);
     }
     for (const uint32_t partition : report.refused_partitions()) {
@@ -148,6 +165,17 @@ Task<BlockedPartitions> find_blocked_partitions(meta::NodeContext context,
           (table.members.at(id).is_draining || !ledger.get_partition(partition).debts.empty())) {
         blocked.partitions.set(partition);
       }
+    }
+    if (!report.is_full()) continue;
+    for (const GroupIndex index : report.refused_groups()) {
+      if (index < table.groups.size()) blocked.group_members.emplace(index, id);
+    }
+    const auto is_draining_holder = [&](const Debt& debt) {
+      return table.members.contains(debt.node_id) && table.members.at(debt.node_id).is_draining;
+    };
+    for (const GroupIndex index : report.stripes().awaiting_groups()) {
+      if (std::ranges::any_of(ledger.get_group(index).debts, is_draining_holder))
+        blocked.group_members.emplace(index, id);
     }
   }
   co_return blocked;

@@ -52,7 +52,7 @@ std::optional<PartitionTable> compute_next_table(const PartitionTable& table,
   if (next.members != table.members) assign_partitions(next, full_ids);
   if (blocked.partitions.any()) move_blocked_partitions(next, blocked);
   next.layout = layout;
-  assign_stripe_groups(table, next, full_ids);
+  assign_stripe_groups(table, next, full_ids, blocked);
 
   const std::vector<HolderSummary> summaries = summarize_holders(table, next.members, holdings);
   for (PartitionIndex partition = 0; partition < partition_count; ++partition) {

@@ -51,6 +51,8 @@ struct StoreNode::Components {
       if (scrubber.get_incomplete_partitions()[partition])
         report.add_incomplete_partitions(partition);
     }
+    for (const GroupIndex index : stripes.repairer.list_refused_groups())
+      report.add_refused_groups(index);
     report.set_repaired_bytes(copier.get_sent_bytes());
     report.set_requested_object_count(service.get_requested_object_count());
     report.set_probed_object_count(copier.get_probed_object_count());

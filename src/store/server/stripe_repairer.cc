@@ -162,6 +162,15 @@ StripeReport StripeRepairer::create_report() {
   return report;
 }
 
+std::vector<GroupIndex> StripeRepairer::list_refused_groups() const {
+  std::vector<GroupIndex> indexes;
+  for (const auto& [index, state] : states_) {
+    if (state.lacks_space && placement_.get_table()->groups[index].has_member(context_.node_id))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
 RepairProgress StripeRepairer::estimate_progress() const {
   const std::vector<StripeGroup>& groups = placement_.get_table()->groups;
   uint64_t source_count = 0, handoff_bytes = 0;
@@ -254,6 +263,9 @@ Task<Status> StripeRepairer::repair_group(const PartitionTable& table, GroupInde
     }
     state.redundancy = redundancy.value_or(Redundancy::incomplete);
     state.awaits_handoff = lacking.awaits_handoff;
+    // The pass for critical stripes does not try the other fragments.
+    if (scope == Scope::all_stripes || state.redundancy != Redundancy::incomplete)
+      state.lacks_space = absl::IsResourceExhausted(redundancy.status());
     if (state.redundancy != Redundancy::incomplete && !lacking.awaits_handoff &&
         table.groups[group_index].has_member(context_.node_id)) {
       state.marks_version = table.version;

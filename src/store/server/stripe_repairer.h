@@ -33,6 +33,8 @@ class StripeRepairer {
   std::shared_ptr<const std::vector<FragmentId>> find_unrecoverable_fragments(
       GroupIndex group_index);
   StripeReport create_report();
+  // Returns the groups whose last repair has found no space for a fragment.
+  std::vector<GroupIndex> list_refused_groups() const;
   RepairProgress estimate_progress() const;
   // Compares a group that counts as complete, in case a loss has gone unnoticed.
   Task<Status> check_group(GroupIndex group_index);
@@ -66,6 +68,7 @@ class StripeRepairer {
     Redundancy redundancy = Redundancy::incomplete;
     bool awaits_handoff = false;  // Also if redundancy is more severe.
     bool has_merged_marks = false;
+    bool lacks_space = false;
     // Of the last comparison that left this node, as a member, with every mark.
     std::optional<TableVersion> marks_version{};
     TableVersion handed_off_version{};
