@@ -46,6 +46,7 @@ Generated by `scripts/index-journal`.
 | [A node that restarted on a failed log device never became lost](bugs/restart-loop-prevents-loss.md) | 2027-01-09 | fixed |
 | [A request to the metrics port took memory without bound](bugs/unbounded-metrics-request.md) | 2027-01-09 | fixed |
 | [A log that failed to open kept its node from ever becoming lost](bugs/unopened-log-prevents-loss.md) | 2027-01-10 | fixed |
+| [A store that failed to open kept its node from ever becoming lost](bugs/unopened-store-prevents-loss.md) | 2027-01-10 | fixed |
 | [A device that failed only reads stayed healthy](bugs/unreadable-device-stays-healthy.md) | 2027-01-09 | fixed |
 | [A read error got a healthy node refused as replaced](bugs/unreadable-generation.md) | 2027-01-09 | fixed |
 | [An unreadable `identity` file of a data directory stopped every start](bugs/unreadable-node-identity.md) | 2027-01-09 | fixed |

@@ -67,6 +67,7 @@ Generated by `scripts/index-journal`.
 | [A full cluster with three repaired losses stopped expiring](bugs/full-cluster-counts-as-outage.md) | 2027-01-09 | fixed |
 | [A node with one full device could not start after a change of its devices](bugs/full-device-stops-start.md) | 2027-01-10 | fixed |
 | [One full node blocked all narrowing](bugs/full-member-blocks-narrowing.md) | 2027-01-09 | fixed |
+| [A full member of a stripe group never got its fragments](bugs/full-member-lacks-fragments.md) | 2027-01-10 | fixed |
 | [A cluster stayed full after a lost node had returned](bugs/full-nodes-keep-surplus-copies.md) | 2027-01-09 | fixed |
 | [A full node that returned kept an obsolete fragment for another cycle](bugs/full-owner-keeps-obsolete-stripe.md) | 2027-01-09 | fixed |
 | [During an upgrade, the health was `ok` after a real loss](bugs/health-ok-after-loss-during-upgrade.md) | 2027-01-10 | fixed |
@@ -75,6 +76,7 @@ Generated by `scripts/index-journal`.
 | [The health was `ok` although stripes or objects were short](bugs/health-ok-with-short-stripes.md) | 2027-01-09 | fixed |
 | [The health was `ok` with three store nodes, at etcd's quota, and on a full cluster](bugs/health-ok-without-fault-tolerance.md) | 2027-01-09 | fixed |
 | [Intermittent read errors deleted intact copies](bugs/intermittent-read-errors-delete-copies.md) | 2027-01-09 | fixed |
+| [A node that joined a full cluster stayed full](bugs/joining-node-takes-blocked-partitions.md) | 2027-01-10 | fixed |
 | [With unequal capacities, acknowledged writes did not fit](bugs/large-node-hides-full-nodes.md) | 2027-01-09 | fixed |
 | [Bit rot in a pack's last extent passed for a torn write](bugs/last-extent-damage-unreported.md) | 2027-01-09 | fixed |
 | [Locators were dropped while the holders of their stripes were only empty for a while](bugs/locators-dropped-beside-empty-nodes.md) | 2027-01-09 | fixed |

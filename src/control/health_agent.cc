@@ -35,10 +35,16 @@ HealthAgent::HealthAgent(meta::NodeContext context, rpc::RpcServer& server,
       compare_latency_method, std::bind_front(&HealthAgent::handle_comparison, this));
 }
 
+void HealthAgent::report_store_fault(std::string fault) {
+  if (!store_fault_) store_fault_ = {.start_time = context_.runtime.get_monotonic_time()};
+  store_fault_->description = std::move(fault);
+}
+
 std::vector<std::string> HealthAgent::list_faults() const {
   std::vector<std::string> faults;
   faults.reserve(excluded_devices_.size());
   for (const health::ExcludedDevice& device : excluded_devices_) faults.push_back(device.fault);
+  if (store_fault_) faults.push_back(store_fault_->description);
   const meta::NodeRecord* const node = context_.membership.find_node(context_.node_id);
   if (context_.health.is_slow(context_.node_id) && !blocked_services_.empty() && node != nullptr) {
     std::vector<std::string> ports;
@@ -147,6 +153,13 @@ Task<Result<health::ExchangeResponse>> HealthAgent::handle_exchange(
     report.set_directory(excluded->device.directory);
     report.set_has_log(true);
     report.set_error(excluded->fault);
+  }
+  if (store_fault_) {
+    health::DeviceReport& report = *response.add_devices();
+    report.set_has_store(true);
+    report.set_error(store_fault_->description);
+    report.set_pending_ns(
+        (context_.runtime.get_monotonic_time() - store_fault_->start_time).count());
   }
   co_return response;
 }

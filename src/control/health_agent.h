@@ -27,6 +27,10 @@ class HealthAgent {
   void exclude_log(health::ExcludedDevice device) {
     excluded_devices_.push_back(std::move(device));
   }
+  // The store could not be opened, although its devices have passed the probes. Until the fault is
+  // cleared it counts as a stalled device, so the node is lost after lost_after.
+  void report_store_fault(std::string fault);
+  void clear_store_fault() { store_fault_.reset(); }
   // Describes what is slow, stalled, failed or left out on this node.
   std::vector<std::string> list_faults() const;
   bool are_devices_working() const;  // Of those in use.
@@ -41,6 +45,11 @@ class HealthAgent {
   std::vector<std::string> list_excludable_devices(Duration min_stall_duration) const;
 
  private:
+  struct StoreFault {
+    std::string description;
+    MonotonicTime start_time;
+  };
+
   // Returns null unless the node has started without the device of its log.
   const health::ExcludedDevice* find_excluded_log_device() const;
   Task<Result<health::ExchangeResponse>> handle_exchange(health::ExchangeRequest request);
@@ -56,6 +65,7 @@ class HealthAgent {
   health::DeviceMonitor devices_;
   health::LinkMeter link_;
   std::vector<health::ExcludedDevice> excluded_devices_;
+  std::optional<StoreFault> store_fault_;
   LoopProbe probe_loop_;
   const NetworkTraffic& traffic_;
   health::ServiceSet blocked_services_;  // Of this node, in the last verdict.

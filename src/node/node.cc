@@ -23,8 +23,8 @@ constexpr Duration membership_retry_delay = 100ms;
 // A device has recovered once it has passed its probes for this long.
 constexpr Duration device_recovery_period = 5s;
 constexpr Duration excluded_device_probe_interval = 1s;
-// Each attempt reads the whole log.
-constexpr Duration max_log_open_interval = 15s;
+// Each attempt reads the whole log, or the tables of the store.
+constexpr Duration max_open_interval = 15s;
 constexpr Duration log_stop_timeout = 1s;
 // A change of the store's devices is expensive, so a device that is only slow is waited for.
 constexpr Duration max_stall_before_restart = 20s;
@@ -378,7 +378,7 @@ Task<Status> Node::watch_unopened_log(Status error) {
         log_loop_->create_context(get_id(), *clock_, health_, seal_token_), server, options_.log));
   };
   for (Duration delay = excluded_device_probe_interval; is_file_error(error);
-       delay = std::min(2 * delay, max_log_open_interval)) {
+       delay = std::min(2 * delay, max_open_interval)) {
     co_await sleep_for(delay);
     error = co_await log_loop_->call(try_open_log);
   }
@@ -406,8 +406,7 @@ Task<Status> Node::start_store_role() {
     options.index.helper_loops.push_back(
         {runtime, &store_helper_loops_.emplace_back(*runtime).get_tasks()});
   options.local_store.scheduler.get_last_append_time = [this] { return last_append_time_.load(); };
-  VARVE_CO_ASSIGN_OR_RETURN(store_node_,
-                            co_await store::StoreNode::open(context, server, std::move(options)));
+  VARVE_CO_RETURN_IF_ERROR(co_await open_store_node(context, std::move(options)));
   const gc::GcWorker::Services worker_services =
       collection_loop_ ? co_await collection_loop_->call([this] { return open_collection_loop(); })
                        : gc::get_local_worker_services(
@@ -416,6 +415,32 @@ Task<Status> Node::start_store_role() {
   server.add_connection_loops(environment_.store_connection_runtimes);
   co_return co_await start_listener(
       server, options_.get_listening_address(options_.record.store_address()));
+}
+
+// After an exit for an I/O error, each restart would reset the node's time toward lost_after.
+Task<Status> Node::open_store_node(meta::NodeContext context, store::StoreNodeOptions options) {
+  for (Duration delay = excluded_device_probe_interval;;
+       delay = std::min(2 * delay, max_open_interval)) {
+    auto store_node =
+        co_await store::StoreNode::open(context, store_loop_->get_rpc_server(), options);
+    const Status status = store_node.status();
+    const bool should_retry = co_await control_loop_.call([this, status]() -> Task<bool> {
+      // The next start leaves such a device out, or ends before it answers a peer.
+      if (!is_file_error(status) || !health_agent_->get_probe_error().ok()) {
+        health_agent_->clear_store_fault();
+        co_return false;
+      }
+      const std::string fault = fmt::format("its store cannot be opened: {}", status);
+      spdlog::error("event=store_unopened error=\"{}\"", fault);
+      health_agent_->report_store_fault(fault);
+      co_return true;
+    });
+    if (!should_retry) {
+      VARVE_CO_ASSIGN_OR_RETURN(store_node_, std::move(store_node));
+      co_return Status();
+    }
+    co_await sleep_for(delay);
+  }
 }
 
 Task<gc::GcWorker::Services> Node::open_collection_loop() {

@@ -56,6 +56,8 @@ class Node {
   Task<Status> serve_without_log();
   // Reports the fault, and returns kAborted once the log opens.
   Task<Status> watch_unopened_log(Status error);
+  // Retries after an I/O error, unless a device fails its probe.
+  Task<Status> open_store_node(meta::NodeContext context, store::StoreNodeOptions options);
   // Returns kAborted once that device works again.
   Task<Status> watch_excluded_log_device();
   Task<Status> start_store_role();

@@ -105,6 +105,28 @@ def test_log_that_cannot_be_opened_becomes_lost_and_returns(cluster):
     cluster.wait_until_healthy()
 
 
+@needs_mounts
+def test_node_whose_store_cannot_be_opened_becomes_lost_and_returns(cluster):
+    def read_state():
+        return cluster.get_status()["nodes"][0]["state"]
+
+    set_lost_after(cluster, "10s")
+    cluster.nodes[1].kill()
+    store_directory = cluster.nodes[1].directory / "store"
+    enter_mount_namespace()
+    # The device passes its probe, but each write of the store fails.
+    run_program("mount", "--bind", "-o", "ro", store_directory, store_directory)
+    try:
+        process = cluster.spawn("restarted", "node", "run", "--id", 1)
+        wait_until(lambda: process.poll() or read_state() == "lost", "the node exited, or was lost")
+        assert process.poll() is None
+        wait_for_reason(cluster, "node 1: its store cannot be opened")
+    finally:
+        run_program("umount", "--lazy", store_directory)
+    cluster.wait_until_healthy()
+    assert process.poll() is None
+
+
 def test_node_with_an_unwritable_metadata_journal_is_reported(cluster):
     cluster.nodes[1].kill()
     paths = list(cluster.nodes[1].directory.glob("metadata_journal/keys-*"))

@@ -12,4 +12,4 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Tests.** `test_log_that_cannot_be_opened_becomes_lost_and_returns`, and `test_node_starts_with_a_corrupt_probe_file_on_a_device_without_free_inodes`.
 
-**Cost.** Each attempt reads the log, and writes to etcd once. A store that fails to open still ends the process.
+**Cost.** Each attempt reads the log, and writes to etcd once. [A store that fails to open](unopened-store-prevents-loss.md) had the same effect.
