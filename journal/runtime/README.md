@@ -11,6 +11,7 @@ Generated by `scripts/index-journal`.
 | [Batches, wake-ups and polling](decisions/batches-and-wake-ups.md) | 2027-01-08 | current |
 | [The io_uring event loop and RPC](decisions/event-loop-and-rpc.md) | 2027-01-08 | current |
 | [Multi-buffer SHA-256](decisions/multi-buffer-hashing.md) | 2027-01-08 | current |
+| [No profile-guided optimization](decisions/profile-guided-optimization.md) | 2027-01-10 | current |
 | [One scheduler, one admission controller](decisions/scheduler-and-admission.md) | 2027-01-08 | current |
 | [Threads, cancellation and the compiler](decisions/threads-and-cancellation.md) | 2027-01-08 | current |
 | [TLS records without OpenSSL's copies](decisions/tls-records.md) | 2027-01-10 | current |

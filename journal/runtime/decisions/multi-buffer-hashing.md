@@ -22,3 +22,17 @@ A second job manager with 2 lanes would save 0.8 µs per block on remainders of 
 hundreds of blocks per call, so it was left out.
 
 Result, from `micro_benchmarks`: 2.8 µs for one block, 0.96 µs per block at 16, 1.17 µs at 256.
+
+## Two lanes for small batches
+
+Added in commit fdc2a788. Reads and logged writes hash 1 to 32 blocks per call, so in `mixed` a block cost about 3 µs, and SHA-256 was [3.8% of the CPU time](../../bench/measurements/profile-of-mixed.md).
+On a Zen 4 VM the order of the implementations is the opposite of the table above. Each figure is the best of 30 trials:
+
+| µs per block, by blocks per call | 1 | 2 | 4 | 8 | 16 | 64 |
+|---|---|---|---|---|---|---|
+| AVX-512, 16 lanes | 18.3 | 9.2 | 4.7 | 2.5 | 1.53 | 1.54 |
+| SHA extensions, 2 lanes | 2.5 | 1.22 | 1.24 | 1.34 | 1.21 | 1.22 |
+| OpenSSL | 2.3 | | | | | |
+
+Both processors have the same features, so a rule by features is wrong on one of them, and a list of models would age. A process therefore times both implementations once, for 0.4 ms.
+The wide one gets the passes that it does faster, and the narrow one the rest. A wrong measurement costs at most the difference between the rows, and changes no result.
