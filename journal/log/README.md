@@ -13,6 +13,7 @@ Generated by `scripts/index-journal`.
 | [Coding the log's large batches](decisions/coded-log.md) | 2027-01-09 | current |
 | [Confirming reads with other traffic](decisions/confirming-reads.md) | 2027-01-10 | current |
 | [Appends without coroutines](decisions/direct-appends.md) | 2027-01-10 | current |
+| [Bounds on bytes in flight that follow the log's latency](decisions/in-flight-bounds.md) | 2027-01-10 | current |
 | [Keyed checksums](decisions/keyed-checksums.md) | 2027-01-08 | current |
 | [The replicated log](decisions/log.md) | 2027-01-08 | current |
 | [A takeover does not wait for the lease](decisions/no-wait-for-the-lease.md) | 2027-01-10 | current |
@@ -26,6 +27,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [Compression, checksums and copies in the log](measurements/cost-per-byte.md) | 2027-01-10 | recorded |
+| [The tail of `mixed`, and two changes to the commits that were rejected](measurements/tail-of-mixed.md) | 2027-01-10 | recorded |
 | [The work of a tick, and what makes the p99](measurements/work-per-tick.md) | 2027-01-09 | recorded |
 | [The cost of a small write](measurements/write-path.md) | 2027-01-08 | recorded |
 

@@ -116,6 +116,21 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   co_await reserve_headroom(disk, payload_size);
 }
 
+bool AdmissionController::has_disk_capacity(const DiskAdmission& disk) const {
+  return disk.in_flight_bytes < scale_by_log_latency(context_.options.max_disk_in_flight_bytes) &&
+         !disk.awaits_missing_object;
+}
+
+// A fixed bound would limit the rate on a distant or busy log that has bandwidth to spare
+// (journal/log/decisions/in-flight-bounds.md).
+uint64_t AdmissionController::scale_by_log_latency(uint64_t in_flight_bound) const {
+  constexpr Duration base_latency = 6ms;
+  constexpr int max_factor = 3;
+  const Duration latency = writer_.get_smoothed_latency();
+  return in_flight_bound * std::clamp(latency, base_latency, max_factor * base_latency) /
+         base_latency;
+}
+
 bool AdmissionController::exceeds_thread_headroom(uint64_t payload_size) const {
   return payload_size > min_unfolded_bytes && payload_size > estimate_thread_headroom();
 }

@@ -116,6 +116,15 @@ TEST(SaturatedDeviceTest, QuietDiskWaitsAtMostHalfASecondOnASlowDevice) {
   });
 }
 
+// With 1 MiB in flight, the disk could write 50 MiB per second.
+TEST(SaturatedDeviceTest, LatencyOfAnUnsaturatedLogDoesNotLimitADiskToOneMebibyteInFlight) {
+  SaturatedCluster cluster(DiskServerOptions().max_in_flight_bytes);
+  const LoadResult& hot = cluster.add_disks(1, {.write_size = 128 * kibibyte, .queue_depth = 32});
+  cluster.get_network().get_options().latency = {10ms, 10ms};
+  ASSERT_OK(cluster.run_load(1s, 100 * gibibyte));
+  EXPECT_GT(hot.written_bytes, 75 * mebibyte);
+}
+
 // By their number, the disks with large writes deserve a quarter of the bytes. They are always
 // overdue, which adds at most half.
 TEST(SaturatedDeviceTest, OverdueWritesLeaveAShareToTheOthers) {
