@@ -4,7 +4,6 @@
 #include "runtime/combinators.h"
 #include "sim_harness/node_cluster.h"
 #include "sim_harness/simulation_log.h"
-#include "support/known_failure.h"
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 

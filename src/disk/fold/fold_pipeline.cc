@@ -160,7 +160,8 @@ MonotonicTime FoldPipeline::get_next_fold_time() const {
   const uint64_t durable_bytes = stream_.backlog.get_durable_bytes();
   if (has_unserved_request() || !last_error_.ok() || stream_.writer->is_fenced() ||
       durable_bytes >= std::min(threshold_bytes_, stream_.admission.get_max_fold_bytes()) ||
-      (durable_bytes > 0 && stream_.writer->is_fold_high_priority())) {
+      (durable_bytes > 0 &&
+       (stream_.writer->is_fold_high_priority() || stream_.admission.has_reserved_headroom()))) {
     return MonotonicTime::min();
   }
   return std::min(next_retry_time_,

@@ -51,6 +51,8 @@ class AdmissionController {
 
   // One fold takes at most about this much, so that memory is freed at short intervals.
   uint64_t get_max_fold_bytes() const { return get_max_unfolded_bytes() / 4; }
+  // Other large writes of the node may wait for the fold that releases it.
+  bool has_reserved_headroom() const { return reserved_headroom_bytes_ > 0; }
   bool is_congested() const;
   // True if writes have had to wait for the fold in the past second.
   bool has_paced_writes() const;
