@@ -14,8 +14,9 @@ constexpr uint64_t max_compressed_length = mebibyte;
 // A compressed payload is at least one unit shorter than its write.
 static_assert(max_compressed_length / compressed_size_unit - 1 <= UINT16_MAX);
 // Compression takes at most one part in this many of a thread's time, averaged over the window.
+// That spans several large writes, or the input that a busy loop receives at once.
 constexpr int time_budget_divisor = 5;
-constexpr Duration time_budget_window = 5ms;
+constexpr Duration time_budget_window = 25ms;
 
 // Precedes the partial blocks of an unaligned write.
 struct EdgeHeader {
@@ -133,7 +134,7 @@ ByteSpan PayloadCompressor::try_compress(const EntryHeader& header, ByteSpan pay
 void PayloadCompressor::record_duration(MonotonicTime start_time, MonotonicTime end_time) {
   next_compression_time_ =
       std::max(next_compression_time_, start_time - time_budget_window) +
-      std::min(time_budget_divisor * (end_time - start_time), 2 * time_budget_window);
+      std::min(time_budget_divisor * (end_time - start_time), time_budget_window);
 }
 
 Buffer get_encoded_block(const Buffer& payload, size_t length, size_t offset) {

@@ -133,7 +133,17 @@ TEST_F(PayloadCompressionTest, TakesAFifthOfASaturatedThread) {
     compressor_.record_duration(now, now + 100us);
     compression_time += 100us;
   }
-  EXPECT_NEAR(compression_time / 1ms, 200, 2);
+  // An idle thread has saved its share of 25 ms.
+  EXPECT_NEAR(compression_time / 1ms, 205, 2);
+}
+
+TEST_F(PayloadCompressionTest, CompressesEveryBurstOfAThreadWithinItsShare) {
+  for (MonotonicTime burst_time = start_time; burst_time < start_time + 1s; burst_time += 30ms) {
+    for (MonotonicTime now = burst_time; now < burst_time + 4ms; now += 1ms) {
+      ASSERT_FALSE(compress_entry(now).empty());
+      compressor_.record_duration(now, now + 1ms);
+    }
+  }
 }
 
 }  // namespace
