@@ -28,7 +28,7 @@ Status validate_object(const EncodedObject& object) {
 Task<Status> LocalStore::Components::put_slice(std::span<EncodedObject> objects,
                                                ObjectClass object_class, Priority priority,
                                                bool is_used, CommitSet& commits) {
-  co_await writer.wait_for_capacity();
+  co_await writer.wait_for_capacity(priority);
   const Status index_status = co_await index_writer.wait_for_capacity();
   std::vector<Hash> hashes;
   hashes.reserve(objects.size());

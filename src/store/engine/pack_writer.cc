@@ -1,6 +1,7 @@
 #include "store/engine/pack_writer.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/metrics.h"
 #include "base/safety_rule.h"
@@ -13,6 +14,10 @@ constexpr size_t max_spare_buffer_count = 2;
 // Each commit has a buffer and is searched for duplicates, however small its objects are.
 constexpr size_t max_queued_commit_count = 8;
 constexpr uint64_t min_pack_count = 32;
+
+uint64_t sum_bytes(std::span<const uint64_t> byte_counts) {
+  return std::accumulate(byte_counts.begin(), byte_counts.end(), uint64_t{0});
+}
 
 }  // namespace
 
@@ -38,10 +43,10 @@ void PackWriter::set_pack_id_limit(PackId limit) {
 
 void PackWriter::append(const EncodedObject& object, Priority priority, CommitSet& commits) {
   // A repeated locator costs less than the search for it, and the newer entry replaces the older.
-  Commit* commit = object.bytes.empty() ? &enqueue(object, /*is_relocation=*/false)
+  Commit* commit = object.bytes.empty() ? &enqueue(object, priority, /*is_relocation=*/false)
                                         : find_queued_put(object.hash);
   if (commit == nullptr) {
-    commit = &enqueue(object, /*is_relocation=*/false);
+    commit = &enqueue(object, priority, /*is_relocation=*/false);
     commit->put_hashes.insert({&commit->extent->get_entries().back().hash});
   }
   join_commit(*commit, priority, commits);
@@ -49,7 +54,7 @@ void PackWriter::append(const EncodedObject& object, Priority priority, CommitSe
 
 void PackWriter::relocate(const EncodedObject& object, const Location& source, Priority priority,
                           CommitSet& commits) {
-  Commit& commit = enqueue(object, /*is_relocation=*/true);
+  Commit& commit = enqueue(object, priority, /*is_relocation=*/true);
   commit.sources.push_back(source);
   join_commit(commit, priority, commits);
 }
@@ -61,18 +66,29 @@ void PackWriter::join_commit(Commit& commit, Priority priority, CommitSet& commi
 }
 
 Task<Status> PackWriter::rotate_pack() {
-  Commit& commit = add_commit();
+  Commit& commit = add_commit(commits_.end());
   commit.accepts_objects = false;
   commit.priority = Priority::client;
   has_due_commit_.notify_all();
   return commit.outcome.wait_for_value();
 }
 
-Task<> PackWriter::wait_for_capacity() {
-  while (queued_bytes_ >= options_.max_queued_bytes || commits_.size() >= max_queued_commit_count) {
-    co_await has_capacity_.wait();
-  }
+bool PackWriter::has_capacity(Priority priority) const {
+  const size_t index = get_value(priority);
+  const size_t commit_count = std::ranges::count_if(
+      commits_, [&](const Commit& commit) { return commit.byte_counts[index] > 0; });
+  return commit_count < max_queued_commit_count &&
+         queued_byte_counts_[index] <=
+             options_.max_queued_bytes * priority_weights[index] / priority_weights.front();
 }
+
+Task<> PackWriter::wait_for_capacity(Priority priority) {
+  if (capacity_queue_.empty() && has_capacity(priority)) co_return;
+  const Semaphore::Permit position = co_await capacity_queue_.enter_queue(priority);
+  while (!has_capacity(priority)) co_await has_capacity_.wait();
+}
+
+uint64_t PackWriter::get_queued_bytes() const { return sum_bytes(queued_byte_counts_); }
 
 bool PackWriter::has_open_garbage() const {
   const auto has_garbage = [&](const std::optional<OpenPack>& pack) {
@@ -93,33 +109,63 @@ PackWriter::Commit* PackWriter::find_queued_put(const Hash& hash) {
   return nullptr;
 }
 
-PackWriter::Commit& PackWriter::add_commit() {
+PackWriter::Commit& PackWriter::add_commit(CommitIterator position) {
   has_commits_.notify_all();
-  return commits_.emplace_back(Commit{.number = next_commit_number_++});
+  return *commits_.insert(position, Commit{.number = next_commit_number_++});
 }
 
-PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object, bool is_relocation) {
-  auto last = std::find_if(commits_.rbegin(), commits_.rend(), [&](const Commit& commit) {
-    return !commit.accepts_objects || commit.is_relocation == is_relocation;
-  });
-  if (last == commits_.rend() || !last->accepts_objects || !last->extent->has_space_for(object)) {
-    Buffer buffer;
-    if (!spare_buffers_.empty()) {
-      buffer = std::move(spare_buffers_.back());
-      spare_buffers_.pop_back();
-    }
-    Commit& commit = add_commit();
-    commit.extent.emplace(std::max(options_.max_commit_size, get_record_size(object.bytes.size())),
-                          std::move(buffer));
-    commit.is_relocation = is_relocation;
-    if (!is_relocation) commit.put_hashes.reserve(last_put_count_);
-    last = commits_.rbegin();
+PackWriter::Commit& PackWriter::add_data_commit(CommitIterator position,
+                                                const EncodedObject& object, bool is_relocation) {
+  Buffer buffer;
+  if (!spare_buffers_.empty()) {
+    buffer = std::move(spare_buffers_.back());
+    spare_buffers_.pop_back();
   }
-  Commit& commit = *last;
-  commit.extent->add_object(object);
-  commit.byte_count += get_packed_size(object.bytes.size());
-  queued_bytes_ += get_packed_size(object.bytes.size());
+  Commit& commit = add_commit(position);
+  commit.extent.emplace(std::max(options_.max_commit_size, get_record_size(object.bytes.size())),
+                        std::move(buffer));
+  commit.is_relocation = is_relocation;
+  if (!is_relocation) commit.put_hashes.reserve(last_put_count_);
   return commit;
+}
+
+// An expedited commit costs a sync, so it passes at least max_io_size bytes of other classes.
+PackWriter::Commit* PackWriter::find_expedited_commit(const EncodedObject& object) {
+  auto position = commits_.end();
+  uint64_t passed_bytes = 0;
+  for (auto commit = commits_.begin(); commit != commits_.end(); ++commit) {
+    if (!commit->extent) return nullptr;  // The object belongs in the pack after the rotation.
+    if (commit->accepts_objects && position == commits_.end()) {
+      if (commit->is_expedited && commit->extent->has_space_for(object)) return &*commit;
+      if (!commit->is_expedited && !commit->follows_expedited) position = commit;
+    }
+    if (position != commits_.end())
+      passed_bytes += sum_bytes(commit->byte_counts) - commit->byte_counts.front();
+  }
+  if (passed_bytes < options_.max_io_size) return nullptr;
+  Commit& commit = add_data_commit(position, object, /*is_relocation=*/false);
+  commit.is_expedited = true;
+  position->follows_expedited = true;
+  return &commit;
+}
+
+PackWriter::Commit& PackWriter::enqueue(const EncodedObject& object, Priority priority,
+                                        bool is_relocation) {
+  Commit* commit =
+      priority == Priority::client && !is_relocation ? find_expedited_commit(object) : nullptr;
+  if (commit == nullptr) {
+    const auto last = std::find_if(commits_.rbegin(), commits_.rend(), [&](const Commit& other) {
+      return !other.accepts_objects ||
+             (other.is_relocation == is_relocation && !other.is_expedited);
+    });
+    const bool has_space =
+        last != commits_.rend() && last->accepts_objects && last->extent->has_space_for(object);
+    commit = has_space ? &*last : &add_data_commit(commits_.end(), object, is_relocation);
+  }
+  commit->extent->add_object(object);
+  commit->byte_counts[get_value(priority)] += get_packed_size(object.bytes.size());
+  queued_byte_counts_[get_value(priority)] += get_packed_size(object.bytes.size());
+  return *commit;
 }
 
 bool PackWriter::is_commit_due() const {
@@ -127,14 +173,15 @@ bool PackWriter::is_commit_due() const {
   // Repair and compaction wait for each commit, so they are deferred only to spare other work.
   const bool is_deferrable =
       commit.priority == Priority::fold || device_.is_contended(commit.priority);
-  return commits_.size() > 1 || !is_deferrable || commit.byte_count >= options_.max_commit_size / 2;
+  return commits_.size() > 1 || !is_deferrable ||
+         sum_bytes(commit.byte_counts) >= options_.max_commit_size / 2;
 }
 
 // Commits are written in order, so the first inherits the priority of those behind it.
 Priority PackWriter::get_write_priority() const {
   const Priority priority = std::ranges::min_element(commits_, {}, &Commit::priority)->priority;
   // A longer queue would make the senders hedge, which adds to the load.
-  const bool is_behind = queued_bytes_ >= options_.max_queued_bytes / 2;
+  const bool is_behind = get_queued_bytes() >= options_.max_queued_bytes / 2;
   return priority == Priority::fold && is_behind ? Priority::client : priority;
 }
 
@@ -175,12 +222,13 @@ Task<> PackWriter::run_commits() {
     Commit& commit = commits_.front();
     commit.accepts_objects = false;
     const Status status = co_await execute_commit(commit);
-    if (status.ok()) written_bytes.Increment(commit.byte_count);
+    if (status.ok()) written_bytes.Increment(sum_bytes(commit.byte_counts));
     if (commit.extent && spare_buffers_.size() < max_spare_buffer_count) {
       spare_buffers_.push_back(commit.extent->take_buffer());
     }
     if (!commit.put_hashes.empty()) last_put_count_ = commit.put_hashes.size();
-    queued_bytes_ -= commit.byte_count;
+    for (size_t index = 0; index < priority_count; ++index)
+      queued_byte_counts_[index] -= commit.byte_counts[index];
     commit.outcome.set_value(status);
     commits_.pop_front();
     has_capacity_.notify_all();

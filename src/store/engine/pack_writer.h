@@ -2,7 +2,7 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <deque>
+#include <list>
 
 #include "runtime/device_scheduler.h"
 #include "store/index/index_writer.h"
@@ -25,7 +25,7 @@ class CommitSet {
 // Appends objects to the open pack by group commit. An object enters the pack table and the index
 // only after its sync. One commit is in flight at a time, so only a pack's last extent can be torn.
 // A pack is never appended to after a restart or a failed write. The next commits are assembled in
-// memory meanwhile.
+// memory meanwhile. Clients' objects pass a backlog, in commits that alternate with its own.
 // The survivors of compaction outlive new objects, so they go to a second open pack. Its id
 // precedes that of the pack for puts, which therefore determines the write mark, and both close
 // together, since the index is saved only up to a pack boundary.
@@ -50,13 +50,14 @@ class PackWriter {
                 CommitSet& commits);
   // After the queued commits, closes the open packs and durably creates the next one.
   Task<Status> rotate_pack();
-  Task<> wait_for_capacity();
+  // Each class may queue bytes in proportion to its weight, so it gets that share of a slow device.
+  Task<> wait_for_capacity(Priority priority);
 
   bool is_queued(const Hash& hash) { return find_queued_put(hash) != nullptr; }
   bool has_survivor_pack() const { return survivor_pack_.has_value(); }
   // True if an open pack has a deleted object.
   bool has_open_garbage() const;
-  uint64_t get_queued_bytes() const { return queued_bytes_; }
+  uint64_t get_queued_bytes() const;
   uint64_t get_target_pack_size() const;
   // The newest pack file and its object count, so that file is deleted only after rotate_pack.
   WriteMark get_write_mark() const { return to_write_mark({newest_pack_, newest_object_count_}); }
@@ -74,14 +75,17 @@ class PackWriter {
 
     const Hash* hash;
   };
+  using ByteCounts = std::array<uint64_t, priority_count>;  // By priority.
   struct Commit {
     uint64_t number = 0;
     std::optional<ExtentBuilder> extent;  // Empty for rotate_pack.
     absl::flat_hash_set<HashReference> put_hashes;
     std::vector<Location> sources;  // By entry, if is_relocation.
-    uint64_t byte_count = 0;
+    ByteCounts byte_counts{};
     Priority priority = Priority::scrub;  // The highest of its objects.
     bool is_relocation = false;
+    bool is_expedited = false;       // It was inserted before other commits.
+    bool follows_expedited = false;  // No further commit is inserted directly before it.
     bool accepts_objects = true;
     Future<Status> outcome;
   };
@@ -93,10 +97,15 @@ class PackWriter {
     std::vector<PackEntry> entries;
   };
 
+  bool has_capacity(Priority priority) const;
   Commit* find_queued_put(const Hash& hash);
-  Commit& add_commit();
-  // Adds object to the last commit of its kind, or to a new one, and returns that.
-  Commit& enqueue(const EncodedObject& object, bool is_relocation);
+  using CommitIterator = std::list<Commit>::iterator;
+  Commit& add_commit(CommitIterator position);
+  Commit& add_data_commit(CommitIterator position, const EncodedObject& object, bool is_relocation);
+  // Returns null unless a client's object gains by passing the queued commits.
+  Commit* find_expedited_commit(const EncodedObject& object);
+  // Adds object to a commit of its kind, or to a new one, and returns that.
+  Commit& enqueue(const EncodedObject& object, Priority priority, bool is_relocation);
   // Makes commits depend on commit, and raises its priority.
   void join_commit(Commit& commit, Priority priority, CommitSet& commits);
   // True if the first commit gains nothing from waiting for more objects, or may not wait.
@@ -130,11 +139,12 @@ class PackWriter {
   std::optional<OpenPack> survivor_pack_;  // Set only while pack_ is.
   std::vector<Buffer> spare_buffers_;
   uint64_t next_commit_number_ = 0;
-  std::deque<Commit> commits_;
-  uint64_t queued_bytes_ = 0;
+  std::list<Commit> commits_;
+  ByteCounts queued_byte_counts_{};
   size_t last_put_count_ = 0;  // Of the last commit with puts. It sizes the next one.
   Condition has_commits_;
   Condition has_due_commit_;
+  ShareQueue capacity_queue_;  // Keeps each class in its order of arrival.
   Condition has_capacity_;
   Condition has_new_pack_id_limit_;
   TaskGroup tasks_;

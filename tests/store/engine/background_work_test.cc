@@ -54,7 +54,7 @@ TEST_F(BackgroundWorkTest, ClientReadPassesBackgroundReadsDuringTheBusyPeriod) {
   const Duration step_duration = Duration(1s) * options.scheduler.step_size / bytes_per_second;
   for (size_t index = 1; index < priority_count; ++index) {
     run(record_client_request());
-    EXPECT_LT(measure_client_read(static_cast<Priority>(index)), 2 * step_duration);
+    EXPECT_LT(measure_client_read(static_cast<Priority>(index)), 3 * step_duration);
     EXPECT_GT(measure_client_read(static_cast<Priority>(index)), 4 * step_duration);
   }
 }

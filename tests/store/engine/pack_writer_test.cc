@@ -86,5 +86,74 @@ TEST_F(PackWriterTest, ClientPutDoesNotWaitInTheDeviceQueueOfCompaction) {
   EXPECT_EQ(store->get_usage().object_count, 2);
 }
 
+// Each sender has one put outstanding, and together they saturate the device.
+class SlowPackWriterTest : public testing::Test, public LocalStoreHarness {
+ protected:
+  static constexpr uint64_t bytes_per_second = 2'000'000;
+
+  void SetUp() override {
+    options.min_pack_size = options.max_pack_size = 64 * mebibyte;
+    options.memtable_entry_count = 1'000'000;
+    ASSERT_OK(start());
+    disk.get_options().bandwidth = std::make_shared<simulator::SimulatedBandwidth>(
+        simulator::SimulatedBandwidth{bytes_per_second});
+  }
+
+  Task<Status> send_puts(Priority priority) {
+    while (true) {
+      const MonotonicTime start_time = host.get_runtime().get_monotonic_time();
+      std::vector<EncodedObject> objects{get_numbered_object(next_number++)};
+      const uint64_t size = objects.front().bytes.size();
+      VARVE_CO_RETURN_IF_ERROR(
+          co_await store->put(std::move(objects), ObjectClass::block, epoch, priority));
+      put_bytes[priority] += size;
+      max_durations[priority] =
+          std::max(max_durations[priority], host.get_runtime().get_monotonic_time() - start_time);
+    }
+  }
+  void spawn_senders(Priority priority, size_t sender_count) {
+    for (size_t count = 0; count < sender_count; ++count) spawn(send_puts(priority));
+  }
+  void measure_puts() {
+    simulator.run_for(1s);
+    put_bytes.clear();
+    max_durations.clear();
+    simulator.run_for(4s);
+  }
+  double get_share(Priority priority) { return put_bytes[priority] / 4.0 / bytes_per_second; }
+
+  uint64_t next_number = 0;
+  std::map<Priority, uint64_t> put_bytes;
+  std::map<Priority, Duration> max_durations;
+};
+
+TEST_F(SlowPackWriterTest, ClientPutPassesTheBacklog) {
+  spawn_senders(Priority::fold, 200);
+  spawn_senders(Priority::compaction, 200);
+  spawn_senders(Priority::client, 1);
+  measure_puts();
+  const Duration commit_duration = Duration(1s) * options.max_commit_size / bytes_per_second;
+  EXPECT_GT(put_bytes[Priority::client], 0);
+  EXPECT_LT(max_durations[Priority::client], 2 * commit_duration);
+  EXPECT_GT(get_share(Priority::fold) + get_share(Priority::compaction), 0.7);
+}
+
+TEST_F(SlowPackWriterTest, FoldsOutweighCompactionWhateverItsSenderCount) {
+  spawn_senders(Priority::fold, 100);
+  spawn_senders(Priority::compaction, 1000);
+  measure_puts();
+  EXPECT_GT(get_share(Priority::fold), 0.55);
+  EXPECT_GT(get_share(Priority::compaction), 0.2);
+}
+
+TEST_F(SlowPackWriterTest, ClientsStarveNoOtherClass) {
+  spawn_senders(Priority::client, 1000);
+  spawn_senders(Priority::compaction, 100);
+  measure_puts();
+  EXPECT_GT(get_share(Priority::client), 0.6);
+  // Expedited commits can halve its share of a sixth.
+  EXPECT_GT(get_share(Priority::compaction), 0.075);
+}
+
 }  // namespace
 }  // namespace varve::store
