@@ -26,16 +26,15 @@ from comparison.system import read_cpu_seconds
 from latency.production import CORPUS_PATHS
 from latency.slow_device import mount_slow_device
 from latency.steady_state import run_bench
-from resilience.cluster import Cluster, run_gateway
+from resilience.cluster import MEBIBYTE, Cluster, run_gateway
 from resilience.cluster_setup import add_cluster_arguments, create_cluster
 
 GATEWAY_COUNT = 4
 INTERVAL_SECONDS = 2
-DEVICE_SIZE = 16 << 30
 SECTOR_SIZE = 512
 # The loads beside the main one.
 PROBE_OPTIONS = {
-    "quiet": "--disks 13 --disk-size 16M --rate 130 --request-size 4K --read-percent 20",
+    "quiet": "--disks 13 --disk-size 8M --prefill --rate 160 --request-size 4K --read-percent 40",
     "large": "--disks 4 --disk-size 16M --rate 4 --request-size 1M --read-percent 0"}
 PHASE_NAMES = ("idle", "waiting", "expiring", "marking", "sweeping")
 COMPLETED_CYCLES = 'varve_gc_cycles_total{result="ok"}'
@@ -67,7 +66,8 @@ def prepare_nodes(arguments: argparse.Namespace, cluster: Cluster) -> Iterator[N
     with ExitStack() as stack:
         for node_id in range(1, arguments.nodes + 1):
             stack.enter_context(mount_slow_device(cluster.directory / f"data-{node_id}",
-                                                  DEVICE_SIZE, arguments.flush_ms / 1000))
+                                                  arguments.device_mebibytes * MEBIBYTE,
+                                                  arguments.flush_ms / 1000))
         yield
 
 
@@ -122,6 +122,7 @@ def summarize_periods(periods: list[Period], reports: dict[str, Any]) -> Metrics
         "read_p99": compute_latency("main", "reads", "p99_ms"),
         "quiet_p50": compute_latency("quiet", "writes", "p50_ms"),
         "quiet_p99": compute_latency("quiet", "writes", "p99_ms"),
+        "quiet_read_p99": compute_latency("quiet", "reads", "p99_ms"),
         "large_p50": compute_latency("large", "writes", "p50_ms"),
         "fold_ms": 1e3 * compute_ratio("varve_fold_duration_seconds_sum",
                                        sum_increases("varve_fold_duration_seconds_count")),
@@ -188,6 +189,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=5000, help="offered requests per second")
     parser.add_argument("--disks", type=int, default=100, help="each with 8 MiB of live data")
     parser.add_argument("--flush-ms", type=float, default=6, help="of each device")
+    parser.add_argument("--device-mebibytes", type=int, default=16384,
+                        help="a small size makes the nodes nearly full")
     parser.add_argument("--retention-seconds", type=int, default=15)
     parser.add_argument("--seconds", type=int, default=80)
     parser.add_argument("--seed", type=int, default=1, help="of the main load")

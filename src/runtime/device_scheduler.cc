@@ -5,13 +5,14 @@
 namespace varve {
 
 Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64_t byte_count) {
-  if (!is_contended(priority)) co_return Permit();
+  if (priority == Priority::client) co_return Permit();
   const absl::Cleanup wake_other_classes = [this] { has_changed_.notify_all(); };
   const Semaphore::Permit position = co_await queue_.enter_queue(priority);
   queue_.raise_virtual_time(priority, virtual_time_);
   // Another class may be waiting because this one was earlier until now.
   has_changed_.notify_all();
-  const uint64_t cost = std::max(byte_count, window_ / max_read_count);
+  // Reads that do not yield are still bounded in number, or a client's would queue behind them all.
+  const uint64_t cost = std::max(is_contended(priority) ? byte_count : 0, window_ / max_read_count);
   while (true) {
     const MonotonicTime stall_time = release_stalled_reads();
     const bool has_space =

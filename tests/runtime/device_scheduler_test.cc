@@ -97,7 +97,7 @@ TEST_F(DeviceSchedulerTest, YieldsToClientsThatFillTheQueueButDoesNotStarve) {
   EXPECT_NEAR(get_share(Priority::compaction), 4.0 / 32, 0.01);
   is_log_active_ = false;
   measure_shares();
-  EXPECT_NEAR(get_share(Priority::compaction), 64.0 / 92, 0.01);
+  EXPECT_NEAR(get_share(Priority::compaction), 24.0 / 52, 0.01);
 }
 
 TEST_F(DeviceSchedulerTest, BoundsTheNumberOfSmallReads) {
@@ -119,12 +119,14 @@ TEST_F(DeviceSchedulerTest, ABoostMultipliesTheWeight) {
 
 TEST_F(DeviceSchedulerTest, UrgentCompactionAloneStopsYielding) {
   spawn_readers(Priority::client, 64 * kibibyte, 12);
-  spawn_readers(Priority::compaction, 64 * kibibyte, 16);
   spawn_readers(Priority::scrub, 64 * kibibyte);
   device_.set_compaction_urgency(true);
   measure_shares();
-  EXPECT_NEAR(get_share(Priority::compaction), 16.0 / 32, 0.01);
-  EXPECT_NEAR(get_share(Priority::scrub), 4.0 / 32, 0.01);
+  EXPECT_NEAR(get_share(Priority::scrub), 4.0 / 16, 0.01);
+  spawn_readers(Priority::compaction, 64 * kibibyte);
+  measure_shares();
+  EXPECT_GT(get_share(Priority::compaction), 0.5);
+  EXPECT_GT(get_share(Priority::scrub), 0.03);
   device_.set_compaction_urgency(false);
   measure_shares();
   EXPECT_NEAR(get_share(Priority::compaction), 4.0 / 16 * 20 / 30, 0.01);

@@ -99,7 +99,7 @@ Task<Status> PackReader::read_range(RangeRead range, std::span<const IndexEntry>
                                     Verification verification, Priority priority,
                                     Objects& objects) {
   DeviceScheduler::Permit permit;
-  if (device_.is_contended(priority))
+  if (priority != Priority::client)
     permit = co_await device_.acquire(priority, range.end - range.offset);
   std::optional<Semaphore::Permit> slot = device_slots_.try_acquire(1);
   if (!slot) slot = co_await device_slots_.acquire(1);

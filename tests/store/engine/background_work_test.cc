@@ -59,6 +59,20 @@ TEST_F(BackgroundWorkTest, ClientReadPassesBackgroundReadsDuringTheBusyPeriod) {
   }
 }
 
+TEST_F(BackgroundWorkTest, ClientReadPassesTheQueuedReadsOfAnUrgentCompaction) {
+  disk.get_options().latency = {1ms, 1ms};
+  is_log_busy = true;
+  const auto read = [&](uint64_t number, Priority priority) -> Task<Status> {
+    std::vector<Hash> hashes = get_numbered_hashes({number});
+    co_return (co_await store->get(std::move(hashes), Verification::checksum, priority)).status();
+  };
+  measure_duration(read(0, Priority::client));
+  const Duration idle_duration = measure_duration(read(0, Priority::client));
+  store->get_device_scheduler().set_compaction_urgency(true);
+  for (int count = 0; count < 2000; ++count) spawn(read(0, Priority::compaction));
+  EXPECT_LT(measure_duration(read(0, Priority::client)), 2 * idle_duration);
+}
+
 TEST_F(BackgroundWorkTest, SmallReadsDoNotPauseForClients) {
   const auto read_one_by_one = [&](Priority priority) -> Task<Status> {
     for (const Hash& hash : get_numbered_hashes(make_number_range(0, 100))) {
