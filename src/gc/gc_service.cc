@@ -90,7 +90,10 @@ GcService::GcService(meta::NodeContext context, rpc::RpcServer& server,
 
 Task<Result<GcUsage>> GcService::get_usage(GcUsageRequest request) {
   local_store_.observe_epoch(GcEpoch{request.epoch()});
-  local_store_.end_cycle(GcEpoch{request.ended_epoch()});
+  // The first such request follows the stripes, and the schedule repeats ended_epoch.
+  store::LocatorDropQueue& locator_drops = store_node_.get_stripe_node().locator_drops;
+  if (request.epoch() != 0) locator_drops.start_drops();
+  if (locator_drops.is_idle()) local_store_.end_cycle(GcEpoch{request.ended_epoch()});
   const store::StoreUsage usage = local_store_.get_usage();
   GcUsage response;
   response.set_node_id(get_value(context_.node_id));

@@ -8,6 +8,7 @@ namespace varve::store {
 namespace {
 
 constexpr size_t max_concurrent_read_count = 64;
+constexpr uint32_t max_pages_per_read = 32;
 
 std::vector<PageSearch::Lookup> find_pages_of_segments(const PageSearch& search) {
   std::vector<PageSearch::Lookup> lookups;
@@ -19,6 +20,18 @@ std::vector<PageSearch::Lookup> find_pages_of_segments(const PageSearch& search)
       lookups.push_back({run_index, index, hash_index});
   }
   return lookups;
+}
+
+// Removes from lookups, which are sorted, those that share the read of the first, and returns them.
+std::span<const PageSearch::Lookup> take_nearby_lookups(
+    std::span<const PageSearch::Lookup>& lookups) {
+  size_t count = 1;
+  while (count < lookups.size() && lookups[count].run_index == lookups.front().run_index &&
+         lookups[count].page_index <= lookups[count - 1].page_index + 1 + max_skipped_page_count &&
+         lookups[count].page_index < lookups.front().page_index + max_pages_per_read) {
+    ++count;
+  }
+  return std::exchange(lookups, lookups.subspan(count)).first(count);
 }
 
 }  // namespace
@@ -49,23 +62,24 @@ Task<Result<PageSearchResult>> read_and_search_pages(PageSearch search) {
   const auto search_remaining_pages = [&](size_t /*index*/) -> Task<Status> {
     std::vector<IndexEntry> page;
     while (!rest.empty()) {
-      const uint32_t run_index = rest.front().run_index, page_index = rest.front().page_index;
-      const auto end = std::ranges::find_if(rest, [&](const PageSearch::Lookup& lookup) {
-        return lookup.run_index != run_index || lookup.page_index != page_index;
-      });
-      const std::span lookups(rest.begin(), end);
-      rest = rest.subspan(lookups.size());
+      const std::span<const PageSearch::Lookup> lookups = take_nearby_lookups(rest);
+      const uint32_t run_index = lookups.front().run_index;
       const RunReader& run = *search.runs[run_index];
-      page.clear();
-      VARVE_CO_RETURN_IF_ERROR(co_await run.read_pages({page_index, page_index + 1}, page));
-      bool has_match = false;
-      for (const PageSearch::Lookup& lookup : lookups) {
-        const Hash& hash = search.hashes[lookup.hash_index];
-        has_match |= search_page(page, run.estimate_position(page_index, hash), hash,
-                                 lookup.hash_index, search.matches_prefix, result.matches);
+      const PageRange pages{lookups.front().page_index, lookups.back().page_index + 1};
+      VARVE_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await run.read_page_bytes(pages));
+      for (auto lookup = lookups.begin(); lookup != lookups.end();) {
+        const uint32_t page_index = lookup->page_index;
+        page.clear();
+        VARVE_CO_RETURN_IF_ERROR(run.decode_page(bytes, pages, page_index, page));
+        bool has_match = false;
+        for (; lookup != lookups.end() && lookup->page_index == page_index; ++lookup) {
+          const Hash& hash = search.hashes[lookup->hash_index];
+          has_match |= search_page(page, run.estimate_position(page_index, hash), hash,
+                                   lookup->hash_index, search.matches_prefix, result.matches);
+        }
+        if (has_match && search.returns_pages)
+          result.pages.push_back({run_index, page_index, std::exchange(page, {})});
       }
-      if (has_match && search.returns_pages)
-        result.pages.push_back({run_index, page_index, std::exchange(page, {})});
     }
     co_return Status();
   };

@@ -6,6 +6,10 @@
 
 namespace varve::store {
 
+// A read includes a gap of this many pages between two look-ups, which costs less than a second
+// one.
+inline constexpr uint32_t max_skipped_page_count = 3;
+
 struct IndexMatch {
   size_t hash_index;
   IndexEntry entry;

@@ -194,18 +194,28 @@ size_t RunReader::estimate_position(uint32_t page_index, const Hash& hash) const
   return (get_sort_key(hash) - fence_keys[page_index]) / (key_count / entries_per_index_page + 1);
 }
 
-Task<Status> RunReader::read_pages(PageRange pages, std::vector<IndexEntry>& entries) const {
-  const size_t page_count = pages.end - pages.first;
-  if (page_count == 0) co_return Status();
-  const Result<Buffer> bytes = co_await read_with_retries(
-      *file_, first_page_offset_ + pages.first * index_page_size, page_count * index_page_size);
+Task<Result<Buffer>> RunReader::read_page_bytes(PageRange pages) const {
+  Result<Buffer> bytes =
+      co_await read_with_retries(*file_, first_page_offset_ + pages.first * index_page_size,
+                                 (pages.end - pages.first) * index_page_size);
   if (!bytes.ok()) co_return make_error(StatusCode::kDataLoss, "{}", bytes.status());
-  entries.reserve(entries.size() + page_count * entries_per_index_page);
-  ByteReader reader(*bytes);
-  for (uint32_t page_index = pages.first; page_index < pages.end; ++page_index) {
-    VARVE_CO_RETURN_IF_ERROR(decode_index_page(info_.run_id, key_, page_index,
-                                               reader.read_bytes(index_page_size), entries));
-  }
+  co_return bytes;
+}
+
+Status RunReader::decode_page(ByteSpan bytes, PageRange pages, uint32_t page_index,
+                              std::vector<IndexEntry>& entries) const {
+  ByteReader reader(bytes);
+  reader.read_bytes((page_index - pages.first) * index_page_size);
+  return decode_index_page(info_.run_id, key_, page_index, reader.read_bytes(index_page_size),
+                           entries);
+}
+
+Task<Status> RunReader::read_pages(PageRange pages, std::vector<IndexEntry>& entries) const {
+  if (pages.first == pages.end) co_return Status();
+  VARVE_CO_ASSIGN_OR_RETURN(const Buffer bytes, co_await read_page_bytes(pages));
+  entries.reserve(entries.size() + (pages.end - pages.first) * entries_per_index_page);
+  for (uint32_t page_index = pages.first; page_index < pages.end; ++page_index)
+    VARVE_CO_RETURN_IF_ERROR(decode_page(bytes, pages, page_index, entries));
   co_return Status();
 }
 

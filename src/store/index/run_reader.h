@@ -90,6 +90,10 @@ class RunReader {
 
   // These return kDataLoss for damaged or unreadable bytes. read_pages appends to entries.
   Task<Status> read_pages(PageRange pages, std::vector<IndexEntry>& entries) const;
+  Task<Result<Buffer>> read_page_bytes(PageRange pages) const;
+  // Appends the entries of page_index. bytes is the result of read_page_bytes(pages).
+  Status decode_page(ByteSpan bytes, PageRange pages, uint32_t page_index,
+                     std::vector<IndexEntry>& entries) const;
   Task<Result<BloomFilter>> read_filter(uint32_t segment_index) const;
 
  private:

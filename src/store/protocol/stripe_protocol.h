@@ -18,6 +18,7 @@ inline constexpr rpc::Method list_fragments_method{0x0326};
 inline constexpr rpc::Method check_locators_method{0x032a};
 inline constexpr rpc::Method apply_drop_lists_method{0x0330};
 inline constexpr rpc::Method drop_unused_method{0x0331};
+inline constexpr rpc::Method drop_locators_method{0x033a};  // From cluster version 4.
 inline constexpr rpc::Method list_small_objects_method{0x0333};
 inline constexpr rpc::Method discard_fragments_method{0x0332};
 

@@ -22,13 +22,14 @@ Result<std::vector<Hash>> parse_fragment_keys(ByteSpan payload) {
 
 FragmentService::FragmentService(meta::NodeContext context, LocalStore& store,
                                  PlacementView& placement, DropLists& drop_lists,
-                                 StripeRepairer& repairer)
+                                 StripeRepairer& repairer, LocatorDropQueue& locator_drops)
     : runtime_(context.runtime),
       membership_(context.membership),
       store_(store),
       placement_(placement),
       drop_lists_(drop_lists),
-      repairer_(repairer) {}
+      repairer_(repairer),
+      locator_drops_(locator_drops) {}
 
 void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& server) {
   const auto add_handler = [&](rpc::Method method, auto handler, auto... arguments) {
@@ -44,7 +45,8 @@ void FragmentService::register_handlers(StoreService& service, rpc::RpcServer& s
   add_handler(read_ranges_method, &FragmentService::read_ranges);
   add_handler(list_fragments_method, &FragmentService::list_fragments);
   add_handler(apply_drop_lists_method, &FragmentService::apply_drop_lists);
-  add_handler(drop_unused_method, &FragmentService::drop_unused);
+  add_handler(drop_unused_method, &FragmentService::drop_unused, false);
+  add_handler(drop_locators_method, &FragmentService::drop_unused, true);
   add_handler(list_small_objects_method, &FragmentService::list_small_objects);
 }
 
@@ -308,11 +310,14 @@ FragmentService::Response FragmentService::list_small_objects(Request& request) 
   co_return BufferChain{writer.to_buffer()};
 }
 
-FragmentService::Response FragmentService::drop_unused(Request& request) {
+FragmentService::Response FragmentService::drop_unused(bool may_defer, Request& request) {
   VARVE_CO_ASSIGN_OR_RETURN(auto keys, parse_array<Hash>(request.payload));
   if (std::ranges::any_of(keys, is_fragment_key))
     co_return absl::InvalidArgumentError("a key of the request is a fragment key");
-  const Status status = co_await store_.drop_unused(std::move(keys), request.header.gc_epoch);
+  const GcEpoch epoch = request.header.gc_epoch;
+  Task<Status> drop = may_defer ? locator_drops_.add_keys(std::move(keys), epoch)
+                                : store_.drop_unused(std::move(keys), epoch);
+  const Status status = co_await drop;
   // An error would make the sender avoid this node.
   if (!absl::IsAborted(status)) VARVE_CO_RETURN_IF_ERROR(status);
   co_return BufferChain();

@@ -4,6 +4,7 @@
 #include "store/protocol/stripe_protocol.h"
 #include "store/server/store_service.h"
 #include "store/server/stripe_repairer.h"
+#include "store/stripe/locator_drop_queue.h"
 
 namespace varve::store {
 
@@ -12,7 +13,7 @@ namespace varve::store {
 class FragmentService {
  public:
   FragmentService(meta::NodeContext context, LocalStore& store, PlacementView& placement,
-                  DropLists& drop_lists, StripeRepairer& repairer);
+                  DropLists& drop_lists, StripeRepairer& repairer, LocatorDropQueue& locator_drops);
 
   void register_handlers(StoreService& service, rpc::RpcServer& server);
 
@@ -38,7 +39,8 @@ class FragmentService {
   // Loads a group's drop lists, and drops the fragments of their verdicts.
   Response apply_drop_lists(Request& request);
   // Drops the locators and objects that were neither put nor probed during the request's epoch.
-  Response drop_unused(Request& request);
+  // With may_defer, it can respond first; see LocatorDropQueue.
+  Response drop_unused(bool may_defer, Request& request);
   // Lists the objects that may be copied blocks, except those that a put has used in the epoch. The
   // owners of a partition agree on one of them, and the others list nothing.
   Response list_small_objects(Request& request);
@@ -59,6 +61,7 @@ class FragmentService {
   PlacementView& placement_;
   DropLists& drop_lists_;
   StripeRepairer& repairer_;
+  LocatorDropQueue& locator_drops_;
   absl::flat_hash_set<uint64_t> recent_claims_, older_claims_;
   MonotonicTime claim_rotation_time_;
 };

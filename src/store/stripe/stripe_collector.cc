@@ -344,7 +344,8 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
     const std::vector<GarbageEstimate> garbage =
         co_await estimate_garbage(samples, collection_.find_live_blocks, fragments_, request_);
     for (size_t index = 0; index < samples.size(); ++index) {
-      estimates.push_back({samples[index].id, garbage[index], byte_counts[index]});
+      estimates.push_back(
+          {samples[index].id, garbage[index], byte_counts[index], samples[index].block_count});
     }
     co_return Status();
   };
@@ -376,7 +377,7 @@ Task<std::vector<StripeId>> StripeCollector::screen_stripes(const PartitionTable
   std::ranges::copy(co_await estimate_stripes(table, page, unscreened_ids, Precision::screening),
                     std::back_inserter(estimates));
   const double put_expansion = estimate_put_expansion(placement_, peers_);
-  for (const auto& [id, garbage, byte_count] : estimates) {
+  for (const auto& [id, garbage, byte_count, block_count] : estimates) {
     if (compute_screened_ratio(garbage, group.code, put_expansion) >
         max_garbage_ratio_ - screening_margin) {
       ids.push_back(id);
@@ -417,7 +418,7 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
     garbage_ratio = std::max(garbage_ratio, freed_ratio);
     return std::pair(garbage_ratio, garbage_ratio > max_garbage_ratio_ && freed_ratio > 0);
   };
-  for (const auto& [id, garbage, byte_count] : estimates) {
+  for (const auto& [id, garbage, byte_count, block_count] : estimates) {
     const StripeGroup& group = table->groups[id.group_index];
     const StripeInventory& inventory = page.stripes.at(id);
     const double expansion = get_expansion(group.code);
@@ -442,6 +443,8 @@ Task<> StripeCollector::select_victims(std::shared_ptr<const PartitionTable> tab
          /*may_lose_new_copies=*/may_be_lost(id) && may_lack_objects,
          /*has_duplicates=*/garbage.duplicate_ratio > 0 || !inventory.is_decodable(group.code)});
     victims.back().is_recompressed = should_recompress(*table, id);
+    victims.back().block_count = block_count;
+    victims.back().byte_count = byte_count;
   }
   co_await compactor_.add_victims(std::move(victims));
 }

@@ -67,7 +67,8 @@ class StripeCollector {
   struct Estimate {
     StripeId id;
     GarbageEstimate garbage;
-    uint64_t byte_count = 0;  // Of its blocks, extrapolated from the manifests that were read.
+    uint64_t byte_count = 0;   // Of its blocks, extrapolated from the manifests that were read.
+    uint64_t block_count = 0;  // In those manifests.
   };
   enum class Precision : uint8_t { screening, full };
   // Stripes of one group: those of ids in range, or all in range if ids is empty.

@@ -13,17 +13,22 @@ namespace varve::store {
 namespace {
 
 // A stripe takes at least three round trips in series, and a batch seven.
-constexpr size_t max_worker_count = 8;
+constexpr size_t max_worker_count = 32;
+// Of the manifests and survivors of the victims that are in no batch yet.
+constexpr uint64_t max_victim_memory_bytes = 32 * mebibyte, memory_bytes_per_block = 128;
+constexpr size_t max_concurrent_verdict_count = 8;
 constexpr size_t max_concurrent_batch_count = 3;
 // Copying a stripe with less garbage only narrows it.
 constexpr double min_freeing_ratio = 1.0 / 16;
 constexpr size_t batch_survivor_count = 4096;
 constexpr size_t max_batch_block_count = 32 * 1024;
-// A verdict costs each member a read of etcd.
-constexpr size_t max_dead_batch_stripe_count = 256;
+// A verdict costs two commits, and each member a read of etcd.
+constexpr size_t max_drop_batch_stripe_count = 256, max_drop_batch_keys_per_owner = 16 * 1024;
+constexpr uint64_t headroom_per_undropped_byte = 4;
 // The batches in flight and their parity, and as much again for space that is not yet freed.
 constexpr uint64_t min_headroom_for_batches =
     4 * max_concurrent_batch_count * batch_survivor_count * block_size;
+constexpr uint64_t min_headroom_for_deferred_drops = 2 * min_headroom_for_batches;
 
 // Batches that take more space than they free would overshoot the limit at which nodes are full.
 bool has_space_for_batches(const PlacementView& placement, const StorePeers& peers) {
@@ -121,17 +126,19 @@ StripeCompactor::StripeCompactor(meta::NodeContext context, PlacementView& place
                                  GcEpoch epoch, LiveBlockFinder find_live_blocks,
                                  OutcomeHandler handle_outcome)
     : meta_(context.meta),
+      membership_(context.membership),
       placement_(placement),
       peers_(peers),
       store_(store),
       manifests_(manifests),
-      find_live_blocks_(std::move(find_live_blocks)),
+      liveness_(std::move(find_live_blocks)),
       handle_outcome_(std::move(handle_outcome)),
       request_{.priority = Priority::compaction, .gc_epoch = epoch},
       fragments_(context, placement, peers),
       survivor_reader_(context, placement, peers, request_),
       list_writer_(context, placement, peers),
-      batch_slots_(max_concurrent_batch_count) {}
+      batch_slots_(max_concurrent_batch_count),
+      victim_memory_(max_victim_memory_bytes) {}
 
 Task<> StripeCompactor::add_victims(std::vector<Victim> victims) {
   if (victims.empty()) co_return;
@@ -200,8 +207,9 @@ void StripeCompactor::report_failure(const Victim& victim, const Status& status)
 
 Task<> StripeCompactor::finish_victims() {
   co_await workers_.wait_until_empty();
-  co_await finish_batch(std::exchange(dead_batch_, {}));
-  co_await finish_batch(std::exchange(copy_batch_, {}));
+  if (is_space_short()) co_await finish_drop_batch();
+  co_await finish_copy_batch();
+  co_await finish_drop_batch();
   for (const auto& list : std::exchange(lists_, {})) co_await list_writer_.remove_list(*list);
   group_timeouts_.clear();
   space_error_ = narrowing_error_ = {};
@@ -211,6 +219,10 @@ Task<> StripeCompactor::run_worker() {
   while (!victims_.empty()) {
     const Victim victim = std::move(victims_.back());
     victims_.pop_back();
+    const auto survivor_bytes =
+        static_cast<uint64_t>(static_cast<double>(victim.byte_count) * (1 - victim.garbage_ratio));
+    Semaphore::Permit memory = co_await victim_memory_.acquire(
+        survivor_bytes + victim.block_count * memory_bytes_per_block);
     const GroupIndex group_index = victim.id.group_index;
     Status status = epoch_error_;
     status.Update(check_list(*victim.list));
@@ -223,16 +235,16 @@ Task<> StripeCompactor::run_worker() {
         status.Update(narrowing_error_);
       }
     }
-    if (status.ok()) status = co_await compact_stripe(victim);
+    if (status.ok()) status = co_await compact_stripe(victim, std::move(memory));
     if (absl::IsDeadlineExceeded(status)) group_timeouts_[group_index] = status;
     if (!status.ok()) report_failure(victim, status);
     // Clients may be waiting for this space.
     if (victims_.empty() && !has_space_for_batches(placement_, peers_))
-      co_await finish_batch(std::exchange(dead_batch_, {}));
+      co_await finish_drop_batch();
   }
 }
 
-Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
+Task<Status> StripeCompactor::compact_stripe(const Victim& victim, Semaphore::Permit memory) {
   const PartitionTable& table = *victim.table;
   const StripeId id = victim.id;
   const StripeInventory& inventory = victim.inventory;
@@ -248,9 +260,8 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
     co_return absl::UnavailableError("copying a stripe frees no space while a member is down");
   }
   if (survivors.empty()) {
-    add_to_batch(dead_batch_, victim, manifest, {});
-    if (dead_batch_.stripes.size() >= max_dead_batch_stripe_count)
-      co_await finish_batch(std::exchange(dead_batch_, {}));
+    add_to_batch(drop_batch_, victim, manifest, {});
+    if (is_drop_batch_full()) co_await finish_drop_batch();
     co_return Status();
   }
   // Without space for whole batches, each stripe is freed before the next is copied.
@@ -261,12 +272,15 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
       co_await batch_slots_.acquire(is_full ? max_concurrent_batch_count : 1);
   // The copies then take space that has just been freed.
   const size_t survivor_count = get_batch_survivor_count(peers_);
-  if (is_full || copy_batch_.survivors.size() + survivors.size() >= survivor_count)
-    co_await finish_batch(std::exchange(dead_batch_, {}));
+  if (is_full ||
+      (is_space_short() && copy_batch_.survivors.size() + survivors.size() >= survivor_count))
+    co_await finish_drop_batch();
   add_to_batch(copy_batch_, victim, manifest, std::move(survivors));
+  memory = {};
   if (is_full || copy_batch_.survivors.size() >= survivor_count ||
       copy_batch_.block_count >= max_batch_block_count) {
-    co_await finish_batch(std::exchange(copy_batch_, {}));
+    co_await finish_copy_batch();
+    if (is_full || is_space_short() || is_drop_batch_full()) co_await finish_drop_batch();
   }
   co_return Status();
 }
@@ -276,7 +290,7 @@ Task<Status> StripeCompactor::compact_stripe(const Victim& victim) {
 Task<Result<std::vector<EncodedObject>>> StripeCompactor::load_survivors(
     const StripeManifest& manifest, StripeCode code, const StripeInventory& inventory) {
   const std::vector<Hash> hashes = collect_entry_hashes(manifest);
-  std::vector<bool> is_live = co_await find_live_blocks_(hashes);
+  std::vector<bool> is_live = co_await liveness_.find_live_blocks(hashes);
   if (!is_rule_enforced("stripe.survivors_come_from_manifest")) {
     const auto copies = co_await fragments_.find_copies(request_, find_copies_method, hashes);
     for (size_t index = 0; index < hashes.size(); ++index) {
@@ -424,17 +438,43 @@ Task<Status> StripeCompactor::drop_stripes(std::span<const RetiredStripe> stripe
   co_return co_await list_writer_.deliver_verdict(verdict, std::move(holder_ids));
 }
 
-Task<> StripeCompactor::finish_batch(Batch batch) {
+Task<> StripeCompactor::finish_copy_batch() {
+  Batch batch = std::exchange(copy_batch_, {});
+  if (const Status status = co_await put_survivors(batch); !status.ok()) {
+    for (const RetiredStripe& stripe : batch.stripes) handle_outcome_(stripe.id, status);
+    co_return;
+  }
+  std::ranges::move(batch.stripes, std::back_inserter(drop_batch_.stripes));
+  for (const auto& [id, keys] : batch.obsolete_locator_keys)
+    std::ranges::copy(keys, std::back_inserter(drop_batch_.obsolete_locator_keys[id]));
+  drop_batch_.stored_bytes += batch.stored_bytes;
+}
+
+bool StripeCompactor::is_space_short() const {
+  return placement_.has_full_nodes() ||
+         peers_.get_headroom_bytes().value_or(0) < min_headroom_for_deferred_drops;
+}
+
+bool StripeCompactor::is_drop_batch_full() const {
+  const auto has_many_keys = [](const auto& item) {
+    return item.second.size() >= max_drop_batch_keys_per_owner;
+  };
+  return drop_batch_.stripes.size() >= max_drop_batch_stripe_count ||
+         std::ranges::any_of(drop_batch_.obsolete_locator_keys, has_many_keys) ||
+         (!is_space_short() &&
+          drop_batch_.stored_bytes * headroom_per_undropped_byte >= peers_.get_headroom_bytes());
+}
+
+Task<> StripeCompactor::finish_drop_batch() {
   static prometheus::Counter& copied_bytes = get_counter(
       "varve_store_stripe_copied_bytes_total", "Bytes that compaction copied out of stripes.");
-  const Status put_status = co_await put_survivors(batch);
+  Batch batch = std::exchange(drop_batch_, {});
   std::map<meta::Revision, std::vector<RetiredStripe>> stripes_by_list;
   for (RetiredStripe& stripe : batch.stripes)
     stripes_by_list[stripe.list->revision].push_back(std::move(stripe));
   const auto finish_stripes = [&](size_t list_index) -> Task<Status> {
     const auto& stripes = std::next(stripes_by_list.begin(), std::ptrdiff_t(list_index))->second;
-    Status status = put_status;
-    if (status.ok()) status = co_await drop_stripes(stripes);
+    const Status status = co_await drop_stripes(stripes);
     for (const RetiredStripe& stripe : stripes) {
       handle_outcome_(stripe.id, status);
       if (!status.ok()) continue;
@@ -448,11 +488,12 @@ Task<> StripeCompactor::finish_batch(Batch batch) {
     }
     co_return status;
   };
-  const Status status =
-      co_await attempt_each_concurrently(stripes_by_list.size(), max_worker_count, finish_stripes);
+  const Status status = co_await attempt_each_concurrently(
+      stripes_by_list.size(), max_concurrent_verdict_count, finish_stripes);
   // Otherwise the next sweep finds the locators obsolete.
-  if (status.ok())
-    co_await fragments_.send_keys(request_, drop_unused_method, batch.obsolete_locator_keys);
+  const rpc::Method method =
+      membership_.has_version(meta::ClusterVersion::v4) ? drop_locators_method : drop_unused_method;
+  if (status.ok()) co_await fragments_.send_keys(request_, method, batch.obsolete_locator_keys);
 }
 
 }  // namespace varve::store

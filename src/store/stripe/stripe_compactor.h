@@ -4,6 +4,7 @@
 #include "store/client/manifest_reader.h"
 #include "store/server/drop_list_writer.h"
 #include "store/stripe/garbage_estimate.h"
+#include "store/stripe/liveness_batcher.h"
 #include "store/stripe/recompression.h"
 #include "store/stripe/survivor_reader.h"
 
@@ -44,8 +45,9 @@ class StripeCompactor {
     bool has_duplicates = true;
     // A member has not responded. It drops its fragment when it returns, which frees no space now.
     bool has_absent_member = false;
-    bool is_recompressed = false;            // Its survivors get zstd's encoding.
-    std::shared_ptr<const DropList> list{};  // Set by add_victims.
+    bool is_recompressed = false;              // Its survivors get zstd's encoding.
+    uint64_t block_count = 0, byte_count = 0;  // Of its manifests.
+    std::shared_ptr<const DropList> list{};    // Set by add_victims.
   };
   // Receives ok for a dropped stripe, and nothing for a used one.
   using OutcomeHandler = std::function<void(StripeId, const Status&)>;
@@ -85,7 +87,7 @@ class StripeCompactor {
   Task<> confirm_victims(std::span<Victim> victims);
   void report_failure(const Victim& victim, const Status& status);
   Task<> run_worker();
-  Task<Status> compact_stripe(const Victim& victim);
+  Task<Status> compact_stripe(const Victim& victim, Semaphore::Permit memory);
   Task<Result<std::vector<EncodedObject>>> load_survivors(const StripeManifest& manifest,
                                                           StripeCode code,
                                                           const StripeInventory& inventory);
@@ -97,14 +99,20 @@ class StripeCompactor {
   Task<Status> check_batch(const Batch& batch);
   Task<Status> put_survivors(Batch& batch);
   Task<Status> drop_stripes(std::span<const RetiredStripe> stripes);
-  Task<> finish_batch(Batch batch);
+  // Copies the survivors of copy_batch_, and moves its stripes to drop_batch_.
+  Task<> finish_copy_batch();
+  // If so, each batch of copies is preceded and followed by verdicts.
+  bool is_space_short() const;
+  bool is_drop_batch_full() const;
+  Task<> finish_drop_batch();
 
   meta::MetaStore& meta_;
+  const meta::Membership& membership_;
   PlacementView& placement_;
   StorePeers& peers_;
   ObjectStore& store_;
   ManifestReader& manifests_;
-  const LiveBlockFinder find_live_blocks_;
+  LivenessBatcher liveness_;
   const OutcomeHandler handle_outcome_;
   const FragmentClient::Request request_;
   FragmentClient fragments_;
@@ -113,9 +121,10 @@ class StripeCompactor {
   Recompressor recompressor_;
   std::vector<std::shared_ptr<const DropList>> lists_;  // finish_victims removes them.
   std::vector<Victim> victims_;                         // By ascending garbage_ratio.
-  // Stripes without survivors are deleted apart from the others, since that takes no space.
-  Batch dead_batch_, copy_batch_;
-  Semaphore batch_slots_;
+  // The stripes of drop_batch_ have no survivors, or those are copied. Dropping them takes no
+  // space.
+  Batch drop_batch_, copy_batch_;
+  Semaphore batch_slots_, victim_memory_;
   // Until finish_victims returns, these spare further victims the same failure.
   std::map<GroupIndex, Status> group_timeouts_;
   Status space_error_, narrowing_error_;

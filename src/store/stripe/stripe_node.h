@@ -16,7 +16,8 @@ struct StripeNode {
         peers(context, placement, options.peers),
         drop_lists(context, store, placement, peers),
         repairer(context, store, placement, peers, drop_lists, options),
-        service(context, store, placement, drop_lists, repairer),
+        locator_drops(store, options.local_store),
+        service(context, store, placement, drop_lists, repairer, locator_drops),
         scrubber(context, store, placement, peers, repairer),
         locator_scrubber(context, store, placement, peers),
         unique_bytes(store, placement) {}
@@ -25,6 +26,7 @@ struct StripeNode {
   StorePeers peers;
   DropLists drop_lists;
   StripeRepairer repairer;
+  LocatorDropQueue locator_drops;
   FragmentService service;
   StripeScrubber scrubber;
   LocatorScrubber locator_scrubber;

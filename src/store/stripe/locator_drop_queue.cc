@@ -1,0 +1,43 @@
+#include "store/stripe/locator_drop_queue.h"
+
+#include "runtime/cross_thread.h"
+#include "store/index/page_search.h"
+
+namespace varve::store {
+
+namespace {
+
+constexpr size_t max_key_count = 512 * 1024;
+// In a larger index, the pages of a full queue are too far apart to share reads.
+constexpr uint64_t max_entry_count =
+    uint64_t{max_key_count} * entries_per_index_page * max_skipped_page_count;
+
+}  // namespace
+
+Task<Status> LocatorDropQueue::add_keys(std::vector<Hash> keys, GcEpoch epoch) {
+  const uint64_t entry_count = store_.get_usage().object_count;
+  if (epoch > epoch_) keys_.clear();
+  epoch_ = std::max(epoch_, epoch);
+  if (entry_count <= cached_entry_count_ || entry_count > max_entry_count || epoch < epoch_ ||
+      (keys_.size() >= max_key_count && !tasks_.empty())) {
+    co_return co_await store_.drop_unused(std::move(keys), epoch);
+  }
+  keys_.insert(keys_.end(), keys.begin(), keys.end());
+  if (keys_.size() >= max_key_count && tasks_.empty()) start_drops();
+  co_return Status();
+}
+
+void LocatorDropQueue::start_drops() {
+  if (!keys_.empty()) tasks_.spawn(drop_keys(std::exchange(keys_, {}), epoch_));
+}
+
+Task<> LocatorDropQueue::drop_keys(std::vector<Hash> keys, GcEpoch epoch) {
+  auto sort_keys = [keys = std::move(keys)]() mutable {
+    std::ranges::sort(keys, {}, get_sort_key);
+    return std::move(keys);
+  };
+  std::vector<Hash> sorted_keys = co_await run_in_worker(std::move(sort_keys));
+  (co_await store_.drop_unused(std::move(sorted_keys), epoch)).IgnoreError();
+}
+
+}  // namespace varve::store
