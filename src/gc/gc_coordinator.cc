@@ -67,7 +67,8 @@ int64_t GcCoordinator::get_time_ns() const {
 }
 
 Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool is_cycle_due,
-                                                      bool needs_narrowing) {
+                                                      bool needs_narrowing,
+                                                      bool is_history_expired) {
   const absl::Cleanup reset_phase = [this] {
     status_.set_phase(GcPhase::idle, context_.runtime.get_monotonic_time());
   };
@@ -81,7 +82,7 @@ Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool 
   if (status.ok() && record.has_open_cycle()) status = co_await finish_cycle(writer);
   // The roots of a new cycle may no longer include the damaged ones.
   if (is_cycle_due && (status.ok() || is_damage(status))) {
-    status = co_await begin_cycle(writer, requests, needs_narrowing);
+    status = co_await begin_cycle(writer, requests, needs_narrowing, is_history_expired);
     if (status.ok()) status = co_await finish_cycle(writer);
   }
   if (status.ok()) co_return record;
@@ -98,7 +99,7 @@ Task<Result<GcCycleRecord>> GcCoordinator::run_cycles(GcRequests requests, bool 
 }
 
 Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcRequests& requests,
-                                        bool needs_narrowing) {
+                                        bool needs_narrowing, bool is_history_expired) {
   const GcCycleRecord& record = writer.get_record();
   const GcRequests& served_requests = record.last_summary().requests();
   GcOpenCycle cycle;
@@ -117,8 +118,9 @@ Task<Status> GcCoordinator::begin_cycle(CycleRecordWriter& writer, const GcReque
   summary.set_start_time_ns(get_time_ns());
   status_.set_phase(GcPhase::expiring, context_.runtime.get_monotonic_time());
   // One unreachable owner must not stop the collection of everything else.
-  if (const Status status = co_await callbacks_.expire_history(); !status.ok()) {
-    summary.add_warnings(fmt::format("some history was not expired: {}", status));
+  if (!is_history_expired || cycle.is_thorough()) {
+    if (const Status status = co_await callbacks_.expire_history(); !status.ok())
+      summary.add_warnings(fmt::format("some history was not expired: {}", status));
   }
   VARVE_CO_ASSIGN_OR_RETURN(const auto placement, co_await store::read_current_ledger(context_));
   summary.set_table_version(get_value(placement.table.version));
@@ -268,7 +270,7 @@ Task<Status> GcCoordinator::mark_logs(CycleRecordWriter& writer) {
 }
 
 Task<Result<GcEstimate>> GcCoordinator::estimate_cycle() {
-  (co_await callbacks_.expire_history()).IgnoreError();  // A cycle would report it.
+  const Status expiry_status = co_await callbacks_.expire_history();  // A cycle would report it.
   VARVE_CO_ASSIGN_OR_RETURN(const auto roots, co_await callbacks_.list_roots(meta::Revision{}));
   GcWorkRecord work = create_work_record(roots);
   GcOpenCycle unused_cycle;
@@ -277,7 +279,7 @@ Task<Result<GcEstimate>> GcCoordinator::estimate_cycle() {
   MarkPlanner planner(store_, options_, /*worker_count=*/1);
   const WalkErrors errors = co_await planner.read_roots(work.roots());
   if (!errors.empty()) co_return errors.begin()->second;
-  co_return GcEstimate{planner.get_reference_count(), object_count};
+  co_return GcEstimate{planner.get_reference_count(), object_count, expiry_status.ok()};
 }
 
 Task<UsageList> GcCoordinator::read_usage(GcEpoch epoch, GcEpoch ended_epoch) {

@@ -29,9 +29,11 @@ class GcCoordinator {
   // Finishes the open cycle, if there is one. Then runs a whole new one if is_cycle_due, or if
   // requests has one that is new. The outcome goes into the GcCycleRecord, which is returned. A
   // node that is down keeps its garbage, which is a warning and not an error. With
-  // needs_narrowing the new cycle sweeps even if the schedule is not automatic.
+  // needs_narrowing the new cycle sweeps even if the schedule is not automatic. With
+  // is_history_expired, a scheduled cycle relies on the expiry of a preceding estimate_cycle.
   Task<Result<GcCycleRecord>> run_cycles(GcRequests requests, bool is_cycle_due,
-                                         bool needs_narrowing = false);
+                                         bool needs_narrowing = false,
+                                         bool is_history_expired = false);
   // Expires history, and reads the heads.
   Task<Result<GcEstimate>> estimate_cycle();
   // Returns the usage of the nodes that respond.
@@ -41,7 +43,7 @@ class GcCoordinator {
 
  private:
   Task<Status> begin_cycle(CycleRecordWriter& writer, const GcRequests& requests,
-                           bool needs_narrowing);
+                           bool needs_narrowing, bool is_history_expired);
   Task<Status> finish_cycle(CycleRecordWriter& writer);
   // Marks and sweeps on the nodes that have not done so, and saves the cycle's sweep_summary.
   Task<Status> mark_and_sweep(CycleRecordWriter& writer, GcStatus& status);

@@ -23,7 +23,8 @@ struct GcBaseline {
 // What the heads and the store nodes say now.
 struct GcEstimate {
   uint64_t reference_count = 0;
-  uint64_t object_count = 0;  // Over all copies.
+  uint64_t object_count = 0;        // Over all copies.
+  bool is_history_expired = false;  // The estimate has done that without an error.
 };
 
 inline constexpr std::string_view narrowing_reason = "narrowing";

@@ -81,12 +81,13 @@ Task<Status> GcScheduler::publish_space_expectation() {
 Task<Status> GcScheduler::run_due_cycles() {
   VARVE_CO_ASSIGN_OR_RETURN(const GcCycleRecord record, co_await read_cycle_record(context_.meta));
   std::string_view reason;
+  bool is_history_expired = false;
   if (!has_new_request(requests_, record)) {
     const bool is_damaged = is_damage(get_failure(record));
     const Duration retry_delay = is_damaged ? damage_retry_delay : Duration();
     if (get_age(context_, record.failure().time_ns()) < retry_delay) co_return Status();
     if (!record.has_open_cycle()) {
-      VARVE_CO_ASSIGN_OR_RETURN(reason, co_await find_reason(record));
+      VARVE_CO_ASSIGN_OR_RETURN(reason, co_await find_reason(record, is_history_expired));
       if (reason.empty()) co_return Status();
     } else if (is_damaged && options_.is_automatic &&
                get_age(context_, record.open_cycle().summary().start_time_ns()) >
@@ -99,8 +100,8 @@ Task<Status> GcScheduler::run_due_cycles() {
   const bool is_conclusive =
       !record.has_open_cycle() && shortage_time_ &&
       context_.runtime.get_monotonic_time() >= *shortage_time_ + get_shortage_timeout(options_);
-  const auto result =
-      co_await coordinator_.run_cycles(requests_, !reason.empty(), reason == narrowing_reason);
+  const auto result = co_await coordinator_.run_cycles(
+      requests_, !reason.empty(), reason == narrowing_reason, is_history_expired);
   has_cycle_ended_early_ = result.ok() && result->last_summary().has_ended_early();
   if (result.ok() && may_free_more_space(result->last_summary())) {
     shortage_time_.reset();
@@ -110,7 +111,8 @@ Task<Status> GcScheduler::run_due_cycles() {
   co_return result.status();
 }
 
-Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record) {
+Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& record,
+                                                        bool& is_history_expired) {
   const GcEpoch epoch{record.last_summary().epoch()};
   const bool keeps_marks = options_.is_automatic && record.last_summary().has_ended_early();
   const UsageList usage = co_await coordinator_.read_usage(epoch, keeps_marks ? GcEpoch{} : epoch);
@@ -153,6 +155,7 @@ Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& rec
                                  end_time + pause_per_estimate_duration * (end_time - start_time));
   if (is_damage(estimate.status())) co_return "damage";
   VARVE_CO_RETURN_IF_ERROR(estimate);
+  is_history_expired = estimate->is_history_expired;
   const std::string_view estimated_reason = find_estimated_reason(options_, baseline, *estimate);
   // The pause bounds the cost of the estimates that start no cycle.
   if (!estimated_reason.empty()) next_estimate_time_ = end_time;

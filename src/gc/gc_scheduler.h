@@ -18,8 +18,8 @@ class GcScheduler {
   bool lacks_space() const;
   // Tells the disk servers whether writes should wait for space, instead of failing.
   Task<Status> publish_space_expectation();
-  // Returns why a new cycle is due, or an empty string.
-  Task<Result<std::string_view>> find_reason(const GcCycleRecord& record);
+  // Returns why a new cycle is due, or an empty string. An estimate sets is_history_expired.
+  Task<Result<std::string_view>> find_reason(const GcCycleRecord& record, bool& is_history_expired);
 
   meta::NodeContext context_;
   GcCoordinator& coordinator_;

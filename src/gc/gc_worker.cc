@@ -80,19 +80,19 @@ Task<Result<GcStripeResponse>> GcWorker::collect_stripes(StripeJob job) {
   const Duration interval = start_time - std::exchange(last_collection_time_, start_time);
   const store::GarbageBudget budget{
       job.free_ratio, static_cast<uint64_t>(interval / 1.0s * negligible_copy_bytes_per_second)};
-  store::StripeCollector collector(services_.context, services_.placement, services_.peers,
-                                   services_.store,
-                                   {.epoch = epoch,
-                                    .find_live_blocks = find_live_blocks,
-                                    .max_garbage_ratio = job.max_garbage_ratio,
-                                    .budget = budget,
-                                    .erasure = is_whole_share ? job.erasure : std::nullopt,
-                                    .replaced_ids = replaced_ids,
-                                    .recompression_age = options_.recompression_age,
-                                    .cursor = request.stripe_cursor(),
-                                    .handle_cursor = handle_cursor,
-                                    .handle_pass_end = [&] { sampled_epoch_ = epoch; },
-                                    .has_all_live_blocks = has_all_live_blocks});
+  store::StripeCollector collector(
+      services_.context, services_.placement, services_.peers, services_.store,
+      {.epoch = epoch,
+       .find_live_blocks = find_live_blocks,
+       .max_garbage_ratio = job.max_garbage_ratio,
+       .budget = request.is_thorough() ? std::nullopt : std::optional(budget),
+       .erasure = is_whole_share ? job.erasure : std::nullopt,
+       .replaced_ids = replaced_ids,
+       .recompression_age = options_.recompression_age,
+       .cursor = request.stripe_cursor(),
+       .handle_cursor = handle_cursor,
+       .handle_pass_end = [&] { sampled_epoch_ = epoch; },
+       .has_all_live_blocks = has_all_live_blocks});
   const Status status = co_await collector.collect_stripes();
   lookup_status.Update(status);
   if (!is_whole_share) lookup_status = absl::AbortedError("a collector has failed");

@@ -11,17 +11,20 @@ namespace varve::gc {
 
 namespace {
 
-constexpr size_t max_concurrent_walk_count = 8;
+constexpr size_t max_concurrent_walk_count = 32;
+// Of all walks of a task. Each leaf can have a mebibyte of objects in memory.
+constexpr size_t max_concurrent_leaf_count = 64;
 
 Task<Status> run_walk(ReferenceChecker::Scope& scope, MarkSender& sender, const GcWalk& walk,
-                      const store::PartitionSet& accepted_partitions, GcWorkRecord& work) {
+                      const store::PartitionSet& accepted_partitions, Semaphore& leaf_slots,
+                      GcWorkRecord& work) {
   const auto add_finding = [&](GcFinding finding) {
     finding.set_source(walk.source());
     finding.set_first_key(walk.first_key());
     *work.add_findings() = std::move(finding);
   };
   ReferenceChecker checker(scope, sender);
-  ObjectWalker walker(scope.store, checker, walk, accepted_partitions);
+  ObjectWalker walker(scope.store, checker, walk, leaf_slots, accepted_partitions);
   const Status status = co_await walker.mark_objects();
   if (GcFinding finding = co_await checker.finish(); finding.ByteSizeLong() > 0) {
     add_finding(std::move(finding));
@@ -58,9 +61,11 @@ Task<Result<GcTaskResponse>> run_mark_task(meta::NodeContext context, store::Obj
   const store::PartitionSet accepted_partitions = to_partition_set(request.accepted_partitions());
   GcWorkRecord work;
   GcTaskResponse response;
+  Semaphore leaf_slots(max_concurrent_leaf_count);
   const auto run_indexed_walk = [&](size_t index) -> Task<Status> {
     const GcWalk& walk = request.walks(static_cast<int>(index));
-    const Status status = co_await run_walk(scope, sender, walk, accepted_partitions, work);
+    const Status status =
+        co_await run_walk(scope, sender, walk, accepted_partitions, leaf_slots, work);
     if (status.ok()) co_return status;
     GcWalkError& error = *response.add_errors();
     error.set_source(walk.source());

@@ -156,7 +156,9 @@ Task<Status> ObjectWalker::mark_layer_blocks(PageTree layer) {
 Task<Status> ObjectWalker::mark_remaining_layer_blocks(PageTree layer) {
   GcWalk whole_layer;
   whole_layer.set_last_key(UINT64_MAX);
-  ObjectWalker walker(store_, sink_, whole_layer);
+  // The caller holds one of leaf_slots_.
+  Semaphore leaf_slots(max_concurrent_leaf_count);
+  ObjectWalker walker(store_, sink_, whole_layer, leaf_slots);
   co_return co_await walker.mark_layer_blocks(layer);
 }
 

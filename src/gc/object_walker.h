@@ -38,9 +38,15 @@ void add_layers(const history::Checkpoint& checkpoint, LayerSizes& layers);
 // either case, to find the other missing ones. Thread: one event loop.
 class ObjectWalker {
  public:
-  ObjectWalker(store::ObjectStore& store, MarkSink& sink, const GcWalk& walk,
+  // leaf_slots bounds the intervals or layer leaves whose objects are being read. Walks can share
+  // it.
+  ObjectWalker(store::ObjectStore& store, MarkSink& sink, const GcWalk& walk, Semaphore& leaf_slots,
                const store::PartitionSet& accepted_partitions = {})
-      : store_(store), sink_(sink), walk_(walk), accepted_partitions_(accepted_partitions) {}
+      : store_(store),
+        sink_(sink),
+        walk_(walk),
+        leaf_slots_(leaf_slots),
+        accepted_partitions_(accepted_partitions) {}
 
   // Call it once.
   Task<Status> mark_objects();
@@ -52,7 +58,7 @@ class ObjectWalker {
   }
 
  private:
-  // Bounds the intervals or layer leaves whose objects are being read.
+  // Of one page of a tree.
   static constexpr size_t max_concurrent_leaf_count = 8;
 
   using VisitKey = std::pair<history::ObjectKind, Hash>;
@@ -83,11 +89,11 @@ class ObjectWalker {
   store::ObjectStore& store_;
   MarkSink& sink_;
   const GcWalk& walk_;
+  Semaphore& leaf_slots_;
   const store::PartitionSet accepted_partitions_;
   uint64_t missing_page_count_ = 0;
   store::PartitionSet missing_page_partitions_;
   Status damage_;  // Of the first missing page whose loss is not accepted.
-  Semaphore leaf_slots_{max_concurrent_leaf_count};
   // The layers and interior pages whose pages are marked, in two generations, so that the set keeps
   // those that are still being met.
   absl::flat_hash_set<VisitKey> recent_visits_;

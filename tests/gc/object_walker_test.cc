@@ -40,7 +40,8 @@ Result<size_t> mark_heads(history::HistoryHarness& harness, const std::vector<Ha
     task_count += tasks.size();
     for (const MarkTask& task : tasks) {
       for (const GcWalk& walk : task.walks) {
-        ObjectWalker walker(harness.store, sink, walk);
+        Semaphore leaf_slots(8);
+        ObjectWalker walker(harness.store, sink, walk, leaf_slots);
         VARVE_RETURN_IF_ERROR(harness.run(walker.mark_objects()));
         for (const auto& [layer, block_count] : walker.get_restored_layers()) {
           GcFinding& finding = *work.add_findings();

@@ -1,3 +1,5 @@
+#include "store/object_encoding.h"
+#include "store/stripe/stripe_node.h"
 #include "store_cluster/stripe_cluster.h"
 #include "support/status_matchers.h"
 
@@ -79,6 +81,105 @@ TEST(StripeGarbageTest, SpaceOfDroppedStripesIsFreedBeforeTheCleanupDelay) {
   cluster.collect_scheduled(cluster.begin_epoch(), {});
   cluster.run_for(2s);
   EXPECT_LT(cluster.read_status().stored_bytes, initial_bytes / 2);
+}
+
+// Puts stripe_count stripes, and returns every second block.
+StoreCluster::Objects put_half_dead_stripes(StripeCluster& cluster, size_t stripe_count,
+                                            size_t blocks_per_stripe) {
+  StoreCluster::Objects survivors;
+  for (; stripe_count > 0; --stripe_count) {
+    const StoreCluster::Objects blocks = cluster.create_objects(blocks_per_stripe);
+    EXPECT_OK(cluster.put(blocks));
+    for (size_t index = 0; index < blocks.size(); index += 4)
+      survivors.insert(survivors.end(), {blocks[index], blocks[index + 1]});
+  }
+  cluster.run_for(2min);
+  return survivors;
+}
+
+TEST(LivenessBatcherTest, CombinesTheLookupsThatArriveDuringOne) {
+  StripeCluster cluster;
+  const StoreCluster::Objects blocks = cluster.create_objects(20);
+  size_t lookup_count = 0, finished_count = 0;
+  const auto find_marks = [&](std::vector<Hash> hashes) -> Task<std::vector<bool>> {
+    ++lookup_count;
+    co_await sleep_for(1ms);
+    std::vector<bool> is_live(hashes.size());
+    for (size_t index = 0; index < hashes.size(); ++index)
+      is_live[index] = hashes[index] == blocks[0].hash;
+    co_return is_live;
+  };
+  const auto look_up_blocks = [&]() -> Task<> {
+    LivenessBatcher batcher(find_marks);
+    const auto look_up_block = [&](size_t index) -> Task<> {
+      std::vector<Hash> hashes(index + 1, blocks[1 + index % 19].hash);
+      std::vector<bool> expected(index + 1);
+      hashes[index / 2] = blocks[0].hash;
+      expected[index / 2] = true;
+      EXPECT_EQ(co_await batcher.find_live_blocks(std::move(hashes)), expected);
+      ++finished_count;
+    };
+    TaskGroup tasks;
+    for (size_t index = 0; index < blocks.size(); ++index) tasks.spawn(look_up_block(index));
+    co_await tasks.wait_until_empty();
+  };
+  cluster.call(look_up_blocks());
+  EXPECT_EQ(finished_count, blocks.size());
+  EXPECT_EQ(lookup_count, 2);
+}
+
+// Its stripe has been compacted, and the owners have queued the old locators.
+class QueuedLocatorCluster : public StripeCluster {
+ public:
+  QueuedLocatorCluster() : StripeCluster({.node = {.local_store = {.memtable_entry_count = 16}}}) {
+    survivors = put_half_dead_stripes(*this, /*stripe_count=*/1, /*blocks_per_stripe=*/400);
+    old_key = encode_locator_key(survivors[0].hash, get_locator(survivors[0]));
+    epoch = begin_epoch();
+    collect_garbage(epoch, survivors);
+    collect_scheduled(epoch, survivors);
+    EXPECT_EQ(count_old_locators(), copy_count);
+    EXPECT_OK(read_and_compare(survivors));
+  }
+
+  size_t count_old_locators() { return find_records(survivors[0].hash)[old_key].size(); }
+  void drop_queued_locators() {
+    for (const NodeId id : get_store_ids()) {
+      const auto start_drops = [&]() -> Task<> {
+        find_store_role(id)->get_stripe_node().locator_drops.start_drops();
+        co_return;
+      };
+      run(get_store_node(id).call(start_drops()));
+    }
+    run_for(1s);
+  }
+
+  Objects survivors;
+  Hash old_key;
+  GcEpoch epoch{};
+};
+
+TEST(LocatorDropQueueTest, DropsEveryOldLocator) {
+  QueuedLocatorCluster cluster;
+  cluster.drop_queued_locators();
+  for (const EncodedObject& block : cluster.survivors)
+    EXPECT_EQ(cluster.find_records(block.hash).size(), 1);
+  EXPECT_OK(cluster.check_redundancy(cluster.survivors));
+}
+
+TEST(LocatorDropQueueTest, KeepsALocatorThatAPutHasUsedSinceItWasQueued) {
+  QueuedLocatorCluster cluster;
+  const NodeId id = cluster.get_owners(cluster.survivors[0])[0];
+  ASSERT_OK(cluster.run(cluster.get_store_node(id).call(cluster.find_store(id)->put(
+      {create_record(cluster.old_key)}, ObjectClass::block, cluster.epoch))));
+  cluster.drop_queued_locators();
+  EXPECT_EQ(cluster.count_old_locators(), 1);
+}
+
+TEST(LocatorDropQueueTest, DropsNothingInALaterEpoch) {
+  QueuedLocatorCluster cluster;
+  cluster.begin_epoch();
+  cluster.drop_queued_locators();
+  EXPECT_EQ(cluster.count_old_locators(), copy_count);
 }
 
 // Returns the simulated time of a read of every period-th block of a large fragment.

@@ -12,6 +12,8 @@ namespace varve::store {
 namespace {
 
 constexpr size_t max_concurrent_read_count = 32;
+// Their syncs share commits of the file system's journal.
+constexpr size_t max_concurrent_pack_count = 4;
 
 bool may_have_hole(const Hash& key, uint32_t stored_size) {
   return is_fragment_key(key) && stored_size >= 2 * io_alignment;
@@ -55,12 +57,16 @@ Task<Status> HolePuncher::punch_holes(CompactionResult& result) {
       return table_.find_pack(entry.first)->directory_index == index;
     });
   }
-  for (const auto& [pack_id, locations] : records) {
+  auto next_pack = records.begin();
+  const auto punch_next_pack = [&](size_t /*index*/) -> Task<Status> {
+    const auto& [pack_id, locations] = *next_pack++;
     // No live byte is affected, and compaction frees the space later.
     const Status status = co_await punch_pack(pack_id, locations, result);
     if (!status.ok()) spdlog::warn("cannot punch holes: pack_id={} error={}", pack_id, status);
-  }
-  co_return Status();
+    co_return Status();
+  };
+  co_return co_await for_each_concurrently(records.size(), max_concurrent_pack_count,
+                                           punch_next_pack);
 }
 
 Task<Status> HolePuncher::punch_pack(PackId pack_id, std::span<const Location> locations,

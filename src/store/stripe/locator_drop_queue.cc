@@ -18,7 +18,7 @@ Task<Status> LocatorDropQueue::add_keys(std::vector<Hash> keys, GcEpoch epoch) {
   const uint64_t entry_count = store_.get_usage().object_count;
   if (epoch > epoch_) keys_.clear();
   epoch_ = std::max(epoch_, epoch);
-  if (entry_count <= cached_entry_count_ || entry_count > max_entry_count || epoch < epoch_ ||
+  if (entry_count <= memtable_entry_count_ || entry_count > max_entry_count || epoch < epoch_ ||
       (keys_.size() >= max_key_count && !tasks_.empty())) {
     co_return co_await store_.drop_unused(std::move(keys), epoch);
   }

@@ -4,14 +4,14 @@
 
 namespace varve::store {
 
-// Drops the old locators of the blocks that collection has copied. If the index exceeds its cache,
-// each would cost the read of a page, so it collects them and drops them in the order of the index.
+// Drops the old locators of the blocks that collection has copied. Beyond the memtable, each can
+// cost the read of a page, so it collects them and drops them in the order of the index.
 // A key that a restart or a new epoch discards is left to the next sweep's check of duplicates.
 // Thread: owned by one event loop.
 class LocatorDropQueue {
  public:
   LocatorDropQueue(LocalStore& store, const LocalStoreOptions& options)
-      : store_(store), cached_entry_count_(options.index_cache_bytes / sizeof(IndexEntry)) {}
+      : store_(store), memtable_entry_count_(options.memtable_entry_count) {}
 
   // Calls LocalStore::drop_unused, now or at the next start_drops.
   Task<Status> add_keys(std::vector<Hash> keys, GcEpoch epoch);
@@ -23,7 +23,7 @@ class LocatorDropQueue {
   Task<> drop_keys(std::vector<Hash> keys, GcEpoch epoch);
 
   LocalStore& store_;
-  const uint64_t cached_entry_count_;
+  const uint64_t memtable_entry_count_;
   std::vector<Hash> keys_;
   GcEpoch epoch_{};  // Of keys_.
   TaskGroup tasks_;

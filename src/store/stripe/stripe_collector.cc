@@ -122,7 +122,7 @@ Task<Status> StripeCollector::collect_stripes() {
     range.first_key = std::max(range.first_key, collection_.cursor);
     if (range.first_key <= range.last_key) selections.push_back({range});
   }
-  if (collection_.budget && may_leave_garbage() && !selections.empty())
+  if (collection_.budget && !collection_.erasure && !selections.empty())
     co_await apply_budget(groups);
   progress_time_ = context_.runtime.get_monotonic_time();
   while (true) {
@@ -146,10 +146,6 @@ Task<Status> StripeCollector::collect_stripes() {
     co_await sleep_for(retry_delay);
   }
   co_return permanent_error_.ok() ? transient_error_ : permanent_error_;
-}
-
-bool StripeCollector::may_leave_garbage() const {
-  return collection_.max_garbage_ratio >= max_ratio && !collection_.erasure;
 }
 
 // A failed listing only shrinks the sample, since collect_selection repeats it.
@@ -359,7 +355,7 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
 Task<std::vector<StripeId>> StripeCollector::screen_stripes(const PartitionTable& table,
                                                             const InventoryPage& page,
                                                             std::vector<StripeId> ids) {
-  if (ids.empty() || !may_leave_garbage()) co_return ids;
+  if (ids.empty() || max_garbage_ratio_ < max_ratio || collection_.erasure) co_return ids;
   const StripeGroup& group = table.groups[ids.front().group_index];
   if (table.needs_narrowing(group) || can_free_full_member(placement_, peers_, group))
     co_return ids;

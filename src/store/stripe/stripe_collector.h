@@ -17,7 +17,7 @@ struct StripeCollection {
   LiveBlockFinder find_live_blocks;
   // A stripe is compacted if more than this share of its bytes is garbage.
   double max_garbage_ratio = 0;
-  // Can raise max_garbage_ratio, but only while space is plentiful.
+  // Can raise max_garbage_ratio, except in an erasure.
   std::optional<GarbageBudget> budget{};
   std::optional<StripeErasure> erasure{};
   // If not empty, the node takes its share of the groups of these nodes instead of its own.
@@ -77,8 +77,6 @@ class StripeCollector {
     std::set<StripeId> ids{};
   };
 
-  // True unless space is short, an administrator waits for it, or data must be erased.
-  bool may_leave_garbage() const;
   // Screens a random sample of the stripes of groups, and raises max_garbage_ratio_ by the budget.
   Task<> apply_budget(std::span<const GroupIndex> groups);
   // Fails only if the epoch has ended.
@@ -98,7 +96,7 @@ class StripeCollector {
                                                const InventoryPage& page,
                                                std::span<const StripeId> ids, Precision precision);
   // Omits the stripes that are far from being victims, judged by one or two fragments. Garbage that
-  // is only in the others waits for a later cycle, so it omits none unless space is plentiful.
+  // is only in the others waits for a later cycle, so it omits none below a ratio of a third.
   Task<std::vector<StripeId>> screen_stripes(const PartitionTable& table, const InventoryPage& page,
                                              std::vector<StripeId> ids);
   Task<> select_victims(std::shared_ptr<const PartitionTable> table, const InventoryPage& page,
