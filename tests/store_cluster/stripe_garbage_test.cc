@@ -131,7 +131,8 @@ TEST(LivenessBatcherTest, CombinesTheLookupsThatArriveDuringOne) {
 // Its stripe has been compacted, and the owners have queued the old locators.
 class QueuedLocatorCluster : public StripeCluster {
  public:
-  QueuedLocatorCluster() : StripeCluster({.node = {.local_store = {.memtable_entry_count = 16}}}) {
+  QueuedLocatorCluster()
+      : StripeCluster({.node = {.local_store = {.index_cache_bytes = 4 * kibibyte}}}) {
     survivors = put_half_dead_stripes(*this, /*stripe_count=*/1, /*blocks_per_stripe=*/400);
     old_key = encode_locator_key(survivors[0].hash, get_locator(survivors[0]));
     epoch = begin_epoch();

@@ -11,14 +11,19 @@ constexpr size_t max_key_count = 512 * 1024;
 // In a larger index, the pages of a full queue are too far apart to share reads.
 constexpr uint64_t max_entry_count =
     uint64_t{max_key_count} * entries_per_index_page * max_skipped_page_count;
+// Runs also hold dead entries, and the output of a merge is not cached.
+constexpr uint64_t cache_bytes_per_cached_entry = 4 * sizeof(IndexEntry);
 
 }  // namespace
+
+LocatorDropQueue::LocatorDropQueue(LocalStore& store, const LocalStoreOptions& options)
+    : store_(store), min_entry_count_(options.index_cache_bytes / cache_bytes_per_cached_entry) {}
 
 Task<Status> LocatorDropQueue::add_keys(std::vector<Hash> keys, GcEpoch epoch) {
   const uint64_t entry_count = store_.get_usage().object_count;
   if (epoch > epoch_) keys_.clear();
   epoch_ = std::max(epoch_, epoch);
-  if (entry_count <= memtable_entry_count_ || entry_count > max_entry_count || epoch < epoch_ ||
+  if (entry_count <= min_entry_count_ || entry_count > max_entry_count || epoch < epoch_ ||
       (keys_.size() >= max_key_count && !tasks_.empty())) {
     co_return co_await store_.drop_unused(std::move(keys), epoch);
   }

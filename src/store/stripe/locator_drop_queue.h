@@ -4,14 +4,13 @@
 
 namespace varve::store {
 
-// Drops the old locators of the blocks that collection has copied. Beyond the memtable, each can
+// Drops the old locators of the blocks that collection has copied. In a large index, each can
 // cost the read of a page, so it collects them and drops them in the order of the index.
 // A key that a restart or a new epoch discards is left to the next sweep's check of duplicates.
 // Thread: owned by one event loop.
 class LocatorDropQueue {
  public:
-  LocatorDropQueue(LocalStore& store, const LocalStoreOptions& options)
-      : store_(store), memtable_entry_count_(options.memtable_entry_count) {}
+  LocatorDropQueue(LocalStore& store, const LocalStoreOptions& options);
 
   // Calls LocalStore::drop_unused, now or at the next start_drops.
   Task<Status> add_keys(std::vector<Hash> keys, GcEpoch epoch);
@@ -23,7 +22,7 @@ class LocatorDropQueue {
   Task<> drop_keys(std::vector<Hash> keys, GcEpoch epoch);
 
   LocalStore& store_;
-  const uint64_t memtable_entry_count_;
+  const uint64_t min_entry_count_;  // Up to this many records, keys are dropped at once.
   std::vector<Hash> keys_;
   GcEpoch epoch_{};  // Of keys_.
   TaskGroup tasks_;
