@@ -45,9 +45,10 @@ struct GcOptions {
   // for this long if that is more. The next one then continues with fresh marks.
   Duration min_stripe_timeout = 15s;
 
-  // A fault costs the running tasks, so each is a small part of a worker's marks.
+  // A fault costs the running tasks, so each is a small part of a worker's marks. But a small task
+  // has too few walks to overlap their round trips.
   uint64_t tasks_per_worker = 32;
-  uint64_t min_marks_per_task = 16 * 1024;  // For each eight workers.
+  uint64_t min_marks_per_task = 64 * 1024;  // For each 32 workers.
   uint64_t max_marks_per_task = 64 * 1024 * 1024;
   size_t marks_per_batch = 4096;
   // Of one worker. It bounds the work that subscribers receive.

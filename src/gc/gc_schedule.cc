@@ -38,7 +38,7 @@ std::string_view find_space_reason(const GcScheduleOptions& options, const GcBas
     is_space_short |=
         age_multiple * static_cast<double>(used_bytes) > static_cast<double>(current.free_bytes());
   }
-  if (is_space_short) return "free_space";
+  if (is_space_short) return free_space_reason;
   // References to shared blocks can hide garbage from the estimate.
   const auto min_growth_bytes =
       std::max(options.min_growth_bytes_per_node * std::max(usage.size(), 4),
@@ -61,10 +61,11 @@ bool is_check_due(const GcDamageReport& damage, bool is_repeat_due) {
 
 std::string_view find_immediate_reason(const GcScheduleOptions& options, const GcBaseline& baseline,
                                        const UsageList& usage, bool has_lost_copies) {
-  if (baseline.summary.has_ended_early()) return "free_space";
-  if (baseline.age < options.min_interval) return {};
-  if (const auto reason = find_space_reason(options, baseline, usage); !reason.empty())
-    return reason;
+  if (baseline.summary.has_ended_early()) return free_space_reason;
+  const std::string_view space_reason = find_space_reason(options, baseline, usage);
+  // While space runs out, a pause only adds to the garbage that the next cycle must overtake.
+  if (baseline.age < options.min_interval && space_reason != free_space_reason) return {};
+  if (!space_reason.empty()) return space_reason;
   if (std::ranges::any_of(usage, &GcUsage::needs_narrowing)) return narrowing_reason;
   const Duration pause = pause_per_cycle_duration * baseline.get_duration();
   const uint64_t unrecoverable_count = count_unrecoverable_fragments(usage);

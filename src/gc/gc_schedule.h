@@ -28,6 +28,7 @@ struct GcEstimate {
 };
 
 inline constexpr std::string_view narrowing_reason = "narrowing";
+inline constexpr std::string_view free_space_reason = "free_space";
 
 uint64_t count_unrecoverable_fragments(const UsageList& usage);
 

@@ -43,8 +43,10 @@ Task<> GcScheduler::run_schedule() {
       if (is_transient_error(co_await run_due_cycles()))
         delay = std::min(delay, transient_retry_delay);
       (co_await publish_space_expectation()).IgnoreError();
-      if (placement_.has_full_nodes() && placement_.may_collection_free_space())
+      if (std::exchange(was_space_short_, false) ||
+          (placement_.has_full_nodes() && placement_.may_collection_free_space())) {
         delay = std::min(delay, full_node_poll_interval);
+      }
     }
     if (!std::exchange(has_cycle_ended_early_, false) &&
         requests_.SerializeAsString() == known_requests) {
@@ -102,6 +104,7 @@ Task<Status> GcScheduler::run_due_cycles() {
       context_.runtime.get_monotonic_time() >= *shortage_time_ + get_shortage_timeout(options_);
   const auto result = co_await coordinator_.run_cycles(
       requests_, !reason.empty(), reason == narrowing_reason, is_history_expired);
+  was_space_short_ = reason == free_space_reason;
   has_cycle_ended_early_ = result.ok() && result->last_summary().has_ended_early();
   if (result.ok() && may_free_more_space(result->last_summary())) {
     shortage_time_.reset();

@@ -28,6 +28,7 @@ class GcScheduler {
   // Represents the last cycle if there has been none.
   GcSummary initial_summary_;
   MonotonicTime next_estimate_time_ = MonotonicTime::min();
+  bool was_space_short_ = false;  // That started the cycle that has just ended.
   bool has_cycle_ended_early_ = false;
   // While clients lack space: since when, or the end of the last cycle that has helped.
   std::optional<MonotonicTime> shortage_time_;

@@ -277,7 +277,12 @@ Task<Result<GcSweepResponse>> GcService::sweep_store(GcJobRequest request) {
   const auto fetch_peer_filters = std::bind_front(&FilterFetcher::fetch_peer_filters, &fetcher);
   VARVE_CO_ASSIGN_OR_RETURN(store::SweepResult result,
                             co_await local_store_.sweep(epoch, fetch_peer_filters));
-  local_store_.request_cleanup();
+  // Dead stripes still count as live, so a nearly full store would rewrite packs for little
+  // garbage. Their drop starts a cleanup, and so does its delay.
+  if (request.is_thorough() ||
+      store_node_.get_stripe_node().placement.get_table()->layout != store::BlockLayout::stripes) {
+    local_store_.request_cleanup();
+  }
   // check_swept_locators would copy the false positives to owners that have deleted them.
   VARVE_CO_RETURN_IF_ERROR(co_await erasure_.sweep_exactly(epoch));
   GcSweepResponse response;

@@ -13,7 +13,6 @@ constexpr size_t max_concurrent_head_count = 64;
 // The round trips of the smallest walk take as long as this many marks.
 constexpr uint64_t marks_per_walk = 256;
 constexpr size_t max_walks_per_task = 512;
-constexpr uint64_t efficient_task_factor = 8, min_tasks_per_worker = 4;
 
 uint64_t compute_task_id(const std::vector<GcWalk>& walks) {
   GcTaskRequest request;
@@ -133,13 +132,9 @@ std::vector<MarkTask> MarkPlanner::create_tasks(const std::vector<Source>& sourc
   for (const Source& source : sources) total_mark_count += source.mark_count + marks_per_walk;
   // Each task ends with two messages to every worker, however few marks it has.
   const uint64_t min_marks_per_task = std::min(
-      options_.min_marks_per_task * std::max(worker_count_ / 8, 1U), options_.max_marks_per_task);
-  const uint64_t marks_per_worker = total_mark_count / std::max(worker_count_, 1U);
-  // A small task has too few walks to overlap their round trips.
-  const uint64_t efficient_mark_count =
-      std::min(min_marks_per_task * efficient_task_factor, marks_per_worker / min_tasks_per_worker);
+      options_.min_marks_per_task * std::max(worker_count_ / 32, 1U), options_.max_marks_per_task);
   const uint64_t marks_per_task =
-      std::clamp(std::max(marks_per_worker / options_.tasks_per_worker, efficient_mark_count),
+      std::clamp(total_mark_count / options_.tasks_per_worker / std::max(worker_count_, 1U),
                  min_marks_per_task, options_.max_marks_per_task);
   std::vector<MarkTask> tasks;
   uint64_t task_mark_count = 0;

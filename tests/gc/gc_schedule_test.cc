@@ -48,6 +48,8 @@ TEST(GcScheduleTest, FollowsGrowthAndFreeSpace) {
       {create_baseline(1min, 0s, before), create_usage(150, 950), "growth"},
       {create_baseline(1min, 0s, create_usage(1, 1000)), create_usage(3, 998), ""},
       {create_baseline(1min, 0s, create_usage(1000, 100)), create_usage(1051, 49), "free_space"},
+      {create_baseline(1s, 20s, create_usage(1000, 100)), create_usage(1005, 95), "free_space"},
+      {create_baseline(1s, 20s, create_usage(1000, 100)), create_usage(1002, 98), ""},
       {create_baseline(1min, 1h, before), full, "full"},
       {create_baseline(1min, 1h, full), full, ""},
       {create_baseline(1h, 1h, full), full, "full"},
