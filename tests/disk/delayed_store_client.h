@@ -27,6 +27,19 @@ class DelayedStoreClient : public store::StoreClient {
   // member of their stripes is down.
   void rewrite_at_next_retention() { rewrites_at_next_retention_ = true; }
 
+  void start_wait_for_space() { awaits_space_ = true; }
+  bool awaits_nodes_with_space() const override {
+    return awaits_space_ || StoreClient::awaits_nodes_with_space();
+  }
+
+  store::ClientSpace estimate_client_space() const override {
+    store::ClientSpace space = StoreClient::estimate_client_space();
+    space.may_collection_free_space |= awaits_space_;
+    return space;
+  }
+
+  size_t get_put_count() const { return put_count_; }
+
   Task<Status> retain(std::vector<Hash> hashes, GcEpoch gc_epoch) override {
     if (std::exchange(rewrites_at_next_retention_, false))
       co_await sleep_for(3 * block_duration_ * hashes.size());
@@ -35,6 +48,7 @@ class DelayedStoreClient : public store::StoreClient {
 
   Task<Status> put(std::vector<store::EncodedObject> objects, store::ObjectClass object_class,
                    GcEpoch gc_epoch, Priority priority) override {
+    ++put_count_;
     Duration delay = std::exchange(delays_[object_class], {});
     if (object_class == store::ObjectClass::block && objects.size() >= min_delayed_block_count_)
       delay += large_put_delay_;
@@ -56,6 +70,8 @@ class DelayedStoreClient : public store::StoreClient {
   Duration block_duration_{};
   MonotonicTime link_free_time_;
   bool rewrites_at_next_retention_ = false;
+  bool awaits_space_ = false;
+  size_t put_count_ = 0;
 };
 
 }  // namespace varve::disk

@@ -48,6 +48,8 @@ Task<Status> LayerMerger::flush_merge(store::ObjectWriter& writer) {
   merge_progress_.notify_all();
   if (next_batch_.writers.size() == 1) {
     const MonotonicTime deadline = stream_.context.get_deadline(max_batch_delay);
+    // A merge of cached pages never suspends, so the next one may not have started yet.
+    co_await stream_.context.runtime.wait_for_end_of_iteration();
     while (merge_slots_.get_used_count() > 0 && co_await merge_progress_.wait_until(deadline)) {
     }
     FlushBatch batch = std::exchange(next_batch_, {});

@@ -69,8 +69,12 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
   const bool is_guaranteed = charge_guarantee(disk, cost);
   report_backlog();
   if (!has_disk_capacity(disk) || (payload_size == 0 && must_trims_wait())) return false;
-  if (context_.store.awaits_nodes_with_space() || exceeds_thread_headroom(payload_size))
-    return false;
+  if (exceeds_thread_headroom(payload_size)) return false;
+  // Nothing replenishes the reserve during this wait, and it fits into the reserve of folds.
+  if (context_.store.awaits_nodes_with_space()) {
+    return is_guaranteed && context_.store.estimate_client_space().may_collection_free_space &&
+           is_rule_enforced("disk.quiet_disk_passes_wait_for_space") && try_use_reserve(disk, cost);
+  }
   if (queue_.empty() && !is_pacing() &&
       backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) {
     if (std::exchange(used_reserve_bytes_, 0) > 0)

@@ -1,3 +1,4 @@
+#include "base/metrics.h"
 #include "disk/delayed_store_client.h"
 #include "disk/disk_cluster.h"
 
@@ -72,6 +73,28 @@ TEST(FoldThroughputTest, LatencyOfPutsDoesNotCollapseTheWriteRate) {
   cluster.start_writers();
   cluster.run_for(6s);
   EXPECT_GT(cluster.measure_write_rate(4s), 50);
+}
+
+// Each put costs every store node a sync.
+TEST(FoldThroughputTest, SmallMergesShareAPut) {
+  constexpr size_t disk_count = 20;
+  DiskCluster cluster(1, {.max_fold_delay = 1h, .history = {.max_overlay_update_count = 16}});
+  for (size_t index = 0; index < disk_count; ++index) {
+    const std::string name = fmt::format("disk{}", index);
+    ASSERT_OK(cluster.create_disk(name));
+    const TestClient client = cluster.attach(0, name).value();
+    for (const char byte : {'a', 'b', 'c'})
+      ASSERT_OK(cluster.write_text(client, std::string(16 * block_size, byte)));
+  }
+  const auto& store = dynamic_cast<DelayedStoreClient&>(cluster.get_store(0));
+  const prometheus::Counter& merged_block_count =
+      get_counter("varve_history_merged_blocks_total", "Block hashes written by layer merges");
+  const double initial_block_count = merged_block_count.Value();
+  const size_t initial_put_count = store.get_put_count();
+  ASSERT_OK(cluster.fold_disk("disk0"));
+  cluster.run_for(1s);
+  EXPECT_EQ(merged_block_count.Value() - initial_block_count, disk_count * 16);
+  EXPECT_LT(store.get_put_count() - initial_put_count, disk_count / 2);
 }
 
 }  // namespace

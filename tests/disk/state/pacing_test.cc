@@ -161,6 +161,18 @@ TEST(PacingTest, QuietDiskPassesBusyOnesWhileNothingIsFolded) {
   });
 }
 
+TEST(PacingTest, QuietDiskContinuesWhileBusyOnesWaitForSpace) {
+  expect_rule_is_necessary(
+      "disk.quiet_disk_passes_wait_for_space", "quiet disk. stalled", []() -> Status {
+        OverloadedCluster cluster;
+        VARVE_RETURN_IF_ERROR(cluster.add_writers(0, 4));
+        cluster.run_for(1s);
+        cluster.get_slow_store(0).start_wait_for_space();
+        EXPECT_LE(cluster.measure_written_bytes(5s), max_unfolded_bytes / 16 + 5 * 8 * block_size);
+        return cluster.check_stalls(Duration::max());
+      });
+}
+
 // A fold reports no progress while it stores its metadata.
 TEST(PacingTest, BusyDisksContinueThroughAPauseOfTheFold) {
   expect_rule_is_necessary("disk.writes_are_paced", "busy disk. stalled", []() -> Status {
