@@ -15,7 +15,6 @@
 #include "control/snapshot_handlers.h"
 #include "control/space_checks.h"
 #include "disk/catalog/catalog.h"
-#include "meta/forced_recovery.h"
 #include "runtime/combinators.h"
 
 namespace varve::control {
@@ -171,7 +170,7 @@ Task<Status> ChangeExecutor::apply_change_without_result(const admin::Change& ch
       co_return co_await drain_node(context_, status_collector_, NodeId{change.drain_node()},
                                     guard);
     case admin::Change::kConfirmRecovery:
-      co_return co_await meta::confirm_recovery(context_.meta, guard);
+      co_return co_await confirm_forced_recovery(context_.meta, guard);
     case admin::Change::kCancelDrain:
       co_return co_await set_node_draining(context_, NodeId{change.cancel_drain()}, false, guard);
     case admin::Change::kRemoveNode:

@@ -2,9 +2,11 @@
 
 #include "base/parse.h"
 #include "control/grants.h"
+#include "disk/catalog/forced_revocation.h"
 #include "disk/catalog/groups.h"
 #include "disk/catalog/snapshots.h"
 #include "gc/accepted_damage.h"
+#include "meta/forced_recovery.h"
 #include "meta/transaction_runner.h"
 #include "runtime/combinators.h"
 
@@ -116,6 +118,13 @@ Task<Result<admin::ChangeResponse>> accept_losses(meta::NodeContext context, Dis
   VARVE_CO_RETURN_IF_ERROR(co_await disks.call(&disk::DiskAdmin::accept_losses, stream_ids,
                                                request.are_hosts_off(), guard));
   co_return co_await finish_recovery_clones(context, disks, suffix, guard);
+}
+
+Task<Status> confirm_forced_recovery(meta::MetaStore& meta, meta::OperationGuard guard) {
+  VARVE_CO_ASSIGN_OR_RETURN(const disk::CatalogSnapshot catalog, co_await disk::read_catalog(meta));
+  for (const disk::VersionedDisk& disk : catalog.disks)
+    VARVE_CO_RETURN_IF_ERROR(disk::check_sealing_is_not_due(disk.value));
+  co_return co_await meta::confirm_recovery(meta, std::move(guard));
 }
 
 Task<Result<admin::ChangeResponse>> accept_damage(meta::NodeContext context, DiskAdminProxy disks,

@@ -12,6 +12,9 @@ Task<Result<admin::ChangeResponse>> accept_losses(meta::NodeContext context, Dis
                                                   admin::AcceptLosses request,
                                                   meta::OperationGuard guard);
 
+// Fails while a disk awaits its sealing, so that the status keeps its warning.
+Task<Status> confirm_forced_recovery(meta::MetaStore& meta, meta::OperationGuard guard);
+
 // Lets collection skip the missing pages of the named disks. Discards one that has lost its head.
 Task<Result<admin::ChangeResponse>> accept_damage(meta::NodeContext context, DiskAdminProxy disks,
                                                   admin::AcceptDamage request,

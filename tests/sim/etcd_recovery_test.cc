@@ -294,6 +294,8 @@ TEST(EtcdRecoveryTest, NoDiskGainsAnEntryBetweenAForcedRecoveryAndItsSealing) {
       EXPECT_THAT(cluster.apply_text_change(change).ToString(), testing::HasSubstr("accept-loss"));
     }
   }
+  EXPECT_THAT(cluster.apply_text_change("confirm_recovery {}").ToString(),
+              testing::HasSubstr("accept-loss"));
   ASSERT_OK(accept_losses(cluster));
   for (const char* name : {"a", "idle", "deleted"}) EXPECT_OK(cluster.connect_to_disk(name));
 }

@@ -16,7 +16,7 @@ Date: 2027-01-10. Commit: 4ae8e8c4. Status: fixed.
 | seal all, and start each clone at 0 | With the same name, `NAME@5` then denotes another state of every disk. With another name, every VM and volume must be configured again. |
 | **mark all in the import, seal them in `accept-loss`, and start a clone of the same name later** | chosen |
 
-**Fix.** The import sets `may_lack_writes` in each disk's record, and in each intent that creates a disk. Nobody acquires or holds such a disk while it is live, so it gains no entry. It waits like a disk of a lost stream, and `accept-loss` lists it under the stream id 0. A deleted disk only keeps its mark, in case it is undeleted.
+**Fix.** The import sets `may_lack_writes` in each disk's record, and in each intent that creates a disk. Nobody acquires or holds such a disk while it is live, so it gains no entry. It waits like a disk of a lost stream, and `accept-loss` lists it under the stream id 0. A deleted disk only keeps its mark, in case it is undeleted. `--confirm` is refused while a live disk has one.
 A clone that takes the name begins 10¹² after the sealed disk's last sequence, times the recovery count plus one, since a recovery can also lose such a clone. It looks like a disk whose earlier history has expired, so an old number is refused. It takes the group and the snapshots.
 That also ends the reuse after an ordinary `accept-loss --suffix ''`.
 
@@ -24,5 +24,5 @@ A model had read that `accept-loss` copies the grant of a named attachment, whic
 
 **Tests.** `ForcedRecoveryReusesNoSequenceNumber`, `CloneWithTheNameOfASealedDiskReusesNoSequenceNumber`, `NoDiskGainsAnEntryBetweenAForcedRecoveryAndItsSealing` and `CloneWithTheNameOfASealedDiskTakesItsGroupAndSnapshots`. No test has an unfinished creation.
 
-**Cost.** High, for a loss that has usually not happened. Every disk is unavailable until `accept-loss` has cloned it. States from before the recovery are read as `NAME:ID@N`, and cannot be restored in place unless they are snapshots.
+**Cost.** High, for a loss that has usually not happened. Every disk is unavailable until `accept-loss` has cloned it, which took 9.8 s for 1,001 disks on four processors (one run). The status warns meanwhile, but its health can be `ok`. States from before the recovery are read as `NAME:ID@N`, and cannot be restored in place unless they are snapshots.
 The backup uploads every clone as a new disk, and a standby writes it again. Before cluster version 4, nothing is marked.

@@ -56,7 +56,8 @@ Task<Status> run_accept_loss(Session& session, const AcceptLossArguments& argume
     VARVE_CO_ASSIGN_OR_RETURN(
         const auto response,
         co_await run_with_progress("Accepting the loss", session.admin.apply_change(change)));
-    text = fmt::format("Ended {} log streams", stream_count);
+    text = stream_count == 0 ? "Sealed the disks of the forced recovery"
+                             : fmt::format("Ended {} log streams", stream_count);
     for (const admin::RecoveredDisk& disk : response.recovered_disks()) {
       result["recovered_disks"].push_back(
           {{"name", disk.clone_name()}, {"sealed_name", disk.sealed_name()}});
