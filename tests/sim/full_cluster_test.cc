@@ -75,9 +75,9 @@ class FullClusterSimulationTest : public testing::TestWithParam<Parameters> {
     }));
   }
 
-  // Sends write_count writes to the first 4 MiB of "large", without a pause between them.
-  Status overwrite_disk(size_t write_count) {
-    return cluster_.run(send_requests("large", write_count, [&](size_t index) {
+  // Sends write_count writes to the first 4 MiB of a disk, without a pause between them.
+  Status overwrite_disk(const std::string& name, size_t write_count) {
+    return cluster_.run(send_requests(name, write_count, [&](size_t index) {
       return nbd::NbdRequest{.command = nbd::NbdCommand::write,
                              .offset = index % 16 * write_size,
                              .length = write_size,
@@ -197,23 +197,42 @@ TEST_P(FullClusterSimulationTest, DeletionAndExpiryBringWritesBack) {
   EXPECT_OK(cluster_.run(cluster_.check_health()));
 }
 
-// The writes total the capacity of all stores. They are not paced, so they fill the stores in about
-// the retention of 1 s, before which collection can free nothing.
+// The writes total the capacity of all stores, and each disk is purged after its share. No history
+// expires, so the writes are not paced, and fill the stores before a cycle starts.
 TEST_P(FullClusterSimulationTest, WritesWaitForCollection) {
-  cluster_.run_for(10s);
-  ASSERT_OK(create_disk("large", 1s));
-  expect_rule_is_necessary("store.write_awaits_collection", "ENOSPC", [&] {
-    const Status status = overwrite_disk(node_count * store_capacity_bytes / write_size);
-    return absl::IsResourceExhausted(status) ? absl::UnknownError("a write got ENOSPC") : status;
+  constexpr size_t disk_count = 20;
+  const auto write_and_purge_disk = [&](const std::string& name) -> Status {
+    VARVE_RETURN_IF_ERROR(
+        overwrite_disk(name, node_count * store_capacity_bytes / write_size / disk_count));
+    admin::Change deletion, purge;
+    deletion.mutable_delete_disks()->add_names(name);
+    deletion.mutable_delete_disks()->set_is_forced(true);
+    purge.set_purge_disk(name);
+    VARVE_RETURN_IF_ERROR(apply_change(deletion));
+    return apply_change(purge);
+  };
+  expect_rule_is_necessary("store.write_awaits_collection", "ENOSPC", [&]() -> Status {
+    cluster_.run_for(30s);
+    for (size_t index = 0; index < disk_count; ++index)
+      VARVE_RETURN_IF_ERROR(create_disk(fmt::format("disk-{}", index), 72h));
+    for (size_t index = 0; index < disk_count; ++index) {
+      const Status status = write_and_purge_disk(fmt::format("disk-{}", index));
+      if (absl::IsResourceExhausted(status)) return absl::UnknownError("a write got ENOSPC");
+      VARVE_RETURN_IF_ERROR(status);
+    }
+    return {};
   });
 }
 
+// The writes total the capacity of all stores. Without pacing they fill the stores in about the
+// retention of 1 s, before which collection can free nothing.
 TEST_P(FullClusterSimulationTest, NoWriteWaitsASecondForCollection) {
   cluster_.run_for(10s);
   ASSERT_OK(create_disk("large", 1s));
   expect_rule_is_necessary(
       "disk.writes_are_paced_by_free_space", "a write waited", [&]() -> Status {
-        VARVE_RETURN_IF_ERROR(overwrite_disk(node_count * store_capacity_bytes / write_size));
+        VARVE_RETURN_IF_ERROR(
+            overwrite_disk("large", node_count * store_capacity_bytes / write_size));
         if (max_latency_ <= 1s) return {};
         return make_error(StatusCode::kInternal, "a write waited for latency_ms={}",
                           max_latency_ / 1ms);
