@@ -35,9 +35,9 @@ MonotonicTime DeviceScheduler::release_stalled_reads() {
   return MonotonicTime::max();
 }
 
-// A whole window of late reads halves the window, and one of timely reads adds half.
+// A whole window of late reads removes a quarter of the window, and one of timely reads adds that.
 void DeviceScheduler::finish_read(std::list<Read>::iterator read) {
-  const uint64_t change = std::min(read->cost / device_count_, window_) / 2;
+  const uint64_t change = std::min(read->cost / device_count_, window_) / 4;
   const bool is_late = loop_.get_monotonic_time() - read->start_time > target_latency;
   window_ =
       std::clamp(is_late ? window_ - change : window_ + change, get_min_window(), get_max_window());

@@ -32,7 +32,7 @@ class DeviceScheduler {
   // A longer read leaves the window, so that a stalled device does not stop the reads of others.
   static constexpr Duration stall_timeout = 250ms;
   // Per device. A smaller read costs this fraction of the window.
-  static constexpr uint64_t max_read_count = 24;
+  static constexpr uint64_t max_read_count = 32;
 
   DeviceScheduler(Scheduler& loop, DeviceSchedulerOptions options, size_t device_count = 1)
       : loop_(loop), options_(std::move(options)), device_count_(device_count) {}

@@ -97,7 +97,7 @@ TEST_F(DeviceSchedulerTest, YieldsToClientsThatFillTheQueueButDoesNotStarve) {
   EXPECT_NEAR(get_share(Priority::compaction), 4.0 / 32, 0.01);
   is_log_active_ = false;
   measure_shares();
-  EXPECT_NEAR(get_share(Priority::compaction), 24.0 / 52, 0.01);
+  EXPECT_NEAR(get_share(Priority::compaction), 32.0 / 60, 0.01);
 }
 
 TEST_F(DeviceSchedulerTest, BoundsTheNumberOfSmallReads) {

@@ -15,7 +15,7 @@ constexpr uint64_t max_read_gap = 32 * kibibyte;
 // Repair needs every sixth record or fewer, and must not read all those between.
 constexpr uint64_t max_repair_read_gap = 4 * kibibyte;
 // Once the block layer's queue is full, a submission blocks the event loop in the kernel.
-constexpr size_t max_reads_per_device = 32;
+constexpr size_t max_reads_per_device = 40;
 static_assert(DeviceScheduler::max_read_count < max_reads_per_device, "clients need some slots");
 constexpr size_t max_batch_entry_count = 1024;
 // Decompressing and hashing this many blocks takes about 100 microseconds.

@@ -17,8 +17,8 @@ namespace {
 constexpr Duration publication_timeout = 2s;
 // See read_queue_advances_flag. With the age that a client accepts, it is the request_timeout.
 constexpr Duration read_progress_lifetime = 3s;
-// Four times the reads that a device has in flight. The steps of more requests would interleave, so
-// that all complete late.
+// Three times the reads that a device has in flight. The steps of more requests would interleave,
+// so that all complete late.
 constexpr size_t max_read_objects_per_device = 128;
 
 bool acknowledges_copies(rpc::Method method) {
