@@ -48,8 +48,10 @@ void change_retention(DiskRecord& record, Duration retention, WallTime last_time
       std::max<uint64_t>(hold.former_retention_ns(), former_retention.count()));
 }
 
-void hold_earlier_states(DiskRecord& record) {
-  record.mutable_retention_holds()->rbegin()->set_last_timestamp_ns(0);
+void hold_earlier_states(DiskRecord& record, WallTime timestamp) {
+  RetentionHold& hold = *record.mutable_retention_holds()->rbegin();
+  hold.set_last_timestamp_ns(
+      std::min<int64_t>(hold.last_timestamp_ns(), timestamp.time_since_epoch().count()));
 }
 
 history::RetentionPolicy get_retention_policy(const DiskRecord& record, meta::ClusterTime now,

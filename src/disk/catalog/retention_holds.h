@@ -19,8 +19,8 @@ Task<Result<ExpiryState>> read_expiry_state(meta::MetaStore& meta, meta::Revisio
 // last_timestamp is that of the disk's last entry. Also drops the holds that have ended.
 void change_retention(DiskRecord& record, Duration retention, WallTime last_timestamp,
                       meta::ClusterTime now);
-// Extends the newest hold, which must exist, to the states before the disk's last entry.
-void hold_earlier_states(DiskRecord& record);
+// Extends the newest hold, which must exist, to the states since timestamp.
+void hold_earlier_states(DiskRecord& record, WallTime timestamp);
 history::RetentionPolicy get_retention_policy(const DiskRecord& record, meta::ClusterTime now,
                                               ExpiryState expiry_state);
 // True if a hold or a suspension keeps a state that the retention alone would not.

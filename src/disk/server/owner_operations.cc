@@ -130,16 +130,17 @@ class OwnerOperation {
     co_return co_await stream_.update_record(disk_, std::move(record), std::move(transaction));
   }
 
-  // Precondition: the disk has no unfolded entry.
+  // The fold applies the retention that it finds, so a shortening holds the unfolded entries too.
   void apply_retention(DiskRecord& record, Duration retention) const {
     const Duration former_retention(record.settings().retention_ns());
     change_retention(record, retention, disk_.get_last_timestamp(), context_.get_cluster_time());
+    if (retention >= former_retention) return;
     // Only a new head records a raise, and a full store may have no space for one.
     const history::DiskHead& head = disk_.history->get_head();
-    if (retention < former_retention && head.oldest_sequence != head.last_sequence &&
-        head.retention_schedule.get_retention(head.last_sequence) < former_retention) {
-      hold_earlier_states(record);
-    }
+    const bool lacks_raise =
+        head.oldest_sequence != head.last_sequence &&
+        head.retention_schedule.get_retention(head.last_sequence) < former_retention;
+    hold_earlier_states(record, lacks_raise ? WallTime() : head.last_timestamp);
   }
 
   Task<Status> change_settings(const OwnerRequest::ChangeSettings& request) {
@@ -165,11 +166,11 @@ class OwnerOperation {
     }
     Semaphore::Permit lock;
     if (request.has_retention_ns()) {
-      // The fold applies the retention that it finds, so earlier writes are folded first.
-      VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
       // A running fold either commits before this change, or compares its expiry with the result.
       lock = co_await stream_.get_state().head_commit_mutex.acquire();
       if (disk_.is_closed()) co_return absl::AbortedError("the owner has been fenced");
+      // A write during the commit would have the former retention, but a later time than the hold.
+      disk_.block_writes();
     }
     DiskRecord record = disk_.record.value;
     DiskSettings& settings = *record.mutable_settings();

@@ -65,7 +65,7 @@ struct StreamState {
   // Held from preparing new heads until they are installed.
   Semaphore head_mutex{1};
   // Held exclusively from committing new heads until they are installed. Retention changes share
-  // it with one unit each, because the writes of their disks are blocked while they wait.
+  // it with one unit each, so that those of many disks commit together.
   static constexpr uint64_t exclusive_unit_count = uint64_t{1} << 32;
   Semaphore head_commit_mutex{exclusive_unit_count};
 };
