@@ -217,6 +217,9 @@ SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader heade
   header.timestamp = disk.issue_timestamp(state_.context.clock, now);
   log::AppendedEntry appended = state_.writer->append(header, payload, write_class);
   state_.backlog.add_entry(disk, header, appended.batch_number, now);
+  state_.admission.get_log_window().record_entry(appended.batch_number,
+                                                 Backlog::compute_entry_bytes(header),
+                                                 state_.backlog.get_in_flight_bytes(), now);
   const bool is_compressed = appended.payload.size() < payload.size();
   disk.append_entry({header, std::move(appended.payload),
                      is_compressed
@@ -278,8 +281,10 @@ Task<> OwnedStream::follow_expiry_state() {
 Task<> OwnedStream::follow_log_progress() {
   while (!is_fenced()) {
     co_await state_.writer->wait_for_progress();
-    state_.backlog.mark_durable(state_.writer->get_durable_batch_number(),
-                                state_.context.runtime.get_monotonic_time());
+    const BatchNumber durable_batch = state_.writer->get_durable_batch_number();
+    const MonotonicTime now = state_.context.runtime.get_monotonic_time();
+    state_.backlog.mark_durable(durable_batch, now);
+    state_.admission.get_log_window().record_durable_batch(durable_batch, now);
     state_.admission.notify_capacity();
     fold_pipeline_.check_backlog();
     log_progressed_.notify_all();

@@ -9,7 +9,27 @@
 namespace varve::disk {
 
 namespace {
+
 constexpr double min_congested_fraction = 0.5;
+constexpr Duration min_saturated_device_delay = 50ms;
+
+// True if appends wait for the devices of most log nodes, and not for the network. Any other stream
+// would use those devices too, and so do the etcd commits of a move, through the metadata journal.
+bool are_most_log_devices_saturated(const ServerContext& context) {
+  size_t log_node_count = 0;
+  size_t saturated_count = 0;
+  for (const auto& [node_id, node] : context.membership.get_nodes()) {
+    if (node.log_address().empty() || node.state() != meta::NODE_STATE_UP) continue;
+    ++log_node_count;
+    const auto get_latency = [&](health::RequestKind kind) {
+      return context.health.get_smoothed_latency(node_id, kind);
+    };
+    saturated_count += get_latency(health::RequestKind::append) >
+                       2 * get_latency(health::RequestKind::ping) + min_saturated_device_delay;
+  }
+  return 2 * saturated_count > log_node_count;
+}
+
 }  // namespace
 
 void StreamSupervisor::start() {
@@ -86,13 +106,16 @@ ThreadLoad StreamSupervisor::get_load() const {
   load.set_is_lagging(stream_->get_state().admission.is_lagging());
   std::vector<std::pair<double, DiskId>> movable_disks;
   std::set<uint64_t> gateway_ids;
+  const bool may_move_disks = !are_most_log_devices_saturated(context_);
   for (const auto& [disk_id, disk] : stream_->get_state().disks) {
     if (disk->is_closed()) continue;
     if (disk->attachments.get_gateway_id() != 0)
       gateway_ids.insert(disk->attachments.get_gateway_id());
     load.set_total_cost(load.total_cost() + disk->load.get_cost_per_second());
-    if (disk->attachments.are_all_resumable() && disk->operation_mutex.get_used_count() == 0)
+    if (may_move_disks && disk->attachments.are_all_resumable() &&
+        disk->operation_mutex.get_used_count() == 0) {
       movable_disks.emplace_back(disk->load.get_cost_per_second(), disk_id);
+    }
   }
   load.mutable_gateway_ids()->Add(gateway_ids.begin(), gateway_ids.end());
   std::ranges::sort(movable_disks, std::greater());

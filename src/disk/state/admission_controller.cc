@@ -75,8 +75,7 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
     return is_guaranteed && context_.store.estimate_client_space().may_collection_free_space &&
            is_rule_enforced("disk.quiet_disk_passes_wait_for_space") && try_use_reserve(disk, cost);
   }
-  if (queue_.empty() && !is_pacing() &&
-      backlog_.get_in_flight_bytes() < context_.options.max_in_flight_bytes) {
+  if (queue_.empty() && !is_pacing() && backlog_.get_in_flight_bytes() < log_window_.get_size()) {
     if (std::exchange(used_reserve_bytes_, 0) > 0)
       reserve_clock_ += get_max_unfolded_bytes() / reserve_divisor;
     return true;
@@ -190,7 +189,7 @@ bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
 // always leave some for the others.
 bool AdmissionController::try_use_reserve(DiskAdmission& disk, uint64_t cost) {
   // The log is first in, first out, so the bytes in flight delay every later write.
-  if (backlog_.get_in_flight_bytes() >= 2 * context_.options.max_in_flight_bytes &&
+  if (backlog_.get_in_flight_bytes() >= 2 * log_window_.get_size() &&
       is_rule_enforced("disk.reserve_keeps_in_flight_bound")) {
     return false;
   }
@@ -379,14 +378,15 @@ bool AdmissionController::has_capacity(uint64_t cost) const {
 
 // The writes that have passed the queue raise its bound on bytes in flight, or they could fill it.
 bool AdmissionController::has_backlog_capacity() const {
-  const uint64_t max_bytes = context_.options.max_in_flight_bytes;
+  const uint64_t max_bytes = log_window_.get_size();
   return (get_free_bytes() > 0 &&
           backlog_.get_in_flight_bytes() < max_bytes + std::min(used_reserve_bytes_, max_bytes)) ||
          writer_.is_fenced();
 }
 
 bool AdmissionController::is_congested() const {
-  return backlog_.get_in_flight_bytes() > context_.options.max_in_flight_bytes / 2 ||
+  return backlog_.get_in_flight_bytes() >
+             std::min(log_window_.get_size(), context_.options.max_in_flight_bytes / 2) ||
          has_paced_writes();
 }
 

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "disk/state/backlog.h"
+#include "disk/state/log_window.h"
 #include "disk/state/server_context.h"
 #include "disk/state/write_queue.h"
 
@@ -39,6 +40,7 @@ class AdmissionController {
   // would stop the writes are an overdraft, which the folds repay with a part of their progress.
   void add_recovered_entries(OwnedDisk& disk);
 
+  LogWindow& get_log_window() { return log_window_; }
   // Call it when bytes have become durable, or the stream has been fenced.
   void notify_capacity();
   // Call it when an attempt to fold has selected its entries.
@@ -117,6 +119,7 @@ class AdmissionController {
   ServerContext& context_;
   const log::StreamWriter& writer_;
   const Backlog& backlog_;
+  LogWindow log_window_{context_.options.max_in_flight_bytes};
   WriteQueue queue_{context_.runtime};
   size_t waiting_count_ = 0;  // Of calls of admit_write.
   MonotonicTime progress_time_;

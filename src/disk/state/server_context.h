@@ -18,6 +18,7 @@ struct DiskServerOptions {
   uint64_t max_unfolded_bytes = 512 * mebibyte;
   Duration max_fold_delay = 10s;
   // Writes wait while this many bytes of their stream, or of their disk, are not yet durable.
+  // A slow log lowers the former; see LogWindow.
   uint64_t max_in_flight_bytes = 4 * mebibyte;
   uint64_t max_disk_in_flight_bytes = mebibyte;
   // Writes of at least min_stored_write_size bypass the log once an attachment has sent

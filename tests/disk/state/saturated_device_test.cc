@@ -1,5 +1,4 @@
 #include "disk/disk_cluster.h"
-#include "support/known_failure.h"
 
 namespace varve::disk {
 namespace {
@@ -105,15 +104,12 @@ TEST(SaturatedDeviceTest, QuietDiskWaitsOnlyForTheBoundOnBytesInFlight) {
   });
 }
 
-// KI-89: the bound on bytes in flight does not follow the rate of the log.
 TEST(SaturatedDeviceTest, QuietDiskWaitsAtMostHalfASecondOnASlowDevice) {
-  expect_known_failure("a write waited", []() -> Status {
-    SaturatedCluster cluster(DiskServerOptions().max_in_flight_bytes);
-    cluster.add_disks(busy_disk_count, {.write_size = 128 * kibibyte, .queue_depth = 2});
-    const LoadResult& quiet = cluster.add_disks(1, {.think_time = 200ms});
-    VARVE_RETURN_IF_ERROR(cluster.run_load(2s, 20 * mebibyte));
-    return check_latency(quiet, 500ms);
-  });
+  SaturatedCluster cluster(DiskServerOptions().max_in_flight_bytes);
+  cluster.add_disks(busy_disk_count, {.write_size = 128 * kibibyte, .queue_depth = 2});
+  const LoadResult& quiet = cluster.add_disks(1, {.think_time = 200ms});
+  ASSERT_OK(cluster.run_load(2s, 20 * mebibyte));
+  EXPECT_OK(check_latency(quiet, 500ms));
 }
 
 // With 1 MiB in flight, the disk could write 50 MiB per second.
