@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+#include <array>
 #include <numeric>
 #include <utility>
 
@@ -24,11 +26,15 @@ class LoadMeter {
 
   // Called once per second.
   void sample_cost() {
-    const auto cost = static_cast<double>(std::exchange(unsampled_cost_, 0));
-    cost_per_second_ = std::midpoint(cost_per_second_, cost);
+    costs_[sample_count_++ % costs_.size()] = static_cast<float>(std::exchange(unsampled_cost_, 0));
   }
-  // A moving average, in the units of DiskLoad.
-  double get_cost_per_second() const { return cost_per_second_; }
+  // The mean of the last samples, in the units of DiskLoad. It omits the highest of three or more,
+  // since a move cannot spread a burst that has ended.
+  double get_cost_per_second() const {
+    const auto count = static_cast<double>(std::min(sample_count_, costs_.size()));
+    const double sum = std::reduce(costs_.begin(), costs_.end(), 0.0);
+    return count < 3 ? sum / std::max(count, 1.0) : (sum - std::ranges::max(costs_)) / (count - 1);
+  }
 
  private:
   // A server sends a written block six times, and a block that is read once.
@@ -37,7 +43,8 @@ class LoadMeter {
   RequestMeter reads_;
   RequestMeter writes_;
   uint64_t unsampled_cost_ = 0;
-  double cost_per_second_ = 0;
+  std::array<float, 8> costs_{};
+  size_t sample_count_ = 0;
 };
 
 }  // namespace varve::disk
