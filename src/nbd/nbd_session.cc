@@ -90,6 +90,7 @@ NbdSession::NbdSession(NbdConnection& connection, ExportChoice choice,
       if (write.permit) permits.push_back(&*write.permit);
     }
   };
+  if (has_numbered_writes_) stall_watch_.resumable_socket = &connection.get_socket();
   buffer_pool.watch_stalls(stall_watch_);
 }
 

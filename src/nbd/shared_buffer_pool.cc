@@ -124,19 +124,27 @@ void SharedBufferPool::watch_eviction(const Socket& socket, EvictionWatch& watch
 
 void SharedBufferPool::move_stalled_payloads() {
   if (pool_waiter_count_ == 0 || !is_rule_enforced("nbd.stalled_payloads_overflow")) return;
-  std::vector<Permit*> permits;
-  for (const StallWatch& watch : stall_watches_) watch.list_stalled_permits(permits);
   uint64_t stalled_bytes = 0;
-  for (Permit* permit : permits) {
-    stalled_bytes += permit->payload_size;
-    if (permit->payload_size == 0 || stalled_bytes <= options_.shared_buffer_bytes / 2) continue;
-    std::optional<Semaphore::Permit> of_overflow =
-        overflow_bytes_.try_acquire(permit->payload_size);
-    if (!of_overflow) continue;
-    stalled_bytes -= std::exchange(permit->payload_size, 0);
-    permit->of_payloads = {};
-    permit->of_pool = *std::move(of_overflow);
+  std::vector<Socket*> evicted_sockets;
+  for (const StallWatch& watch : stall_watches_) {
+    std::vector<Permit*> permits;
+    watch.list_stalled_permits(permits);
+    bool is_overflow_full = false;
+    for (Permit* permit : permits) {
+      stalled_bytes += permit->payload_size;
+      if (permit->payload_size == 0 || stalled_bytes <= options_.shared_buffer_bytes / 2) continue;
+      std::optional<Semaphore::Permit> of_overflow =
+          overflow_bytes_.try_acquire(permit->payload_size);
+      is_overflow_full |= !of_overflow;
+      if (!of_overflow) continue;
+      stalled_bytes -= std::exchange(permit->payload_size, 0);
+      permit->of_payloads = {};
+      permit->of_pool = *std::move(of_overflow);
+    }
+    if (is_overflow_full && watch.resumable_socket != nullptr)
+      evicted_sockets.push_back(watch.resumable_socket);
   }
+  for (Socket* socket : evicted_sockets) evict_client(*socket);
 }
 
 // An evicted client starts again from its first byte. While any transfer advances, the link may be

@@ -16,8 +16,8 @@ namespace varve::nbd {
 // the pool to replies. A slow client may lose its space while others wait for it.
 //
 // The payloads of stalled disks keep at most half of the payloads' space from others. They take
-// only spare space, and those of disks that stall later move to an overflow of that size. Thread:
-// one event loop.
+// only spare space, and those of disks that stall later move to an overflow of that size. If
+// that is full, gateways lose those connections, and resend the writes. Thread: one event loop.
 class SharedBufferPool {
  public:
   // What the connections of one disk may hold together. It must outlive its permits.
@@ -71,6 +71,7 @@ class SharedBufferPool {
   // Appends the permits of one connection's queued writes, if its disk is stalled.
   struct StallWatch : ListHook {
     std::function<void(std::vector<Permit*>&)> list_stalled_permits;
+    Socket* resumable_socket = nullptr;  // Null unless the client would resend its writes.
   };
   // Calls watch while others wait for the pool, until it is destroyed.
   void watch_stalls(StallWatch& watch) { stall_watches_.push_back(watch); }

@@ -18,8 +18,8 @@ class NbdDiskCluster : public DiskCluster {
 
   explicit NbdDiskCluster(bool is_shared,
                           meta::ClusterVersion version = meta::supported_cluster_version,
-                          uint64_t seed = 1)
-      : DiskCluster(seed) {
+                          uint64_t seed = 1, nbd::NbdServerOptions server_options = {})
+      : DiskCluster(seed), server_options_(server_options) {
     if (version != meta::supported_cluster_version) {
       for (size_t index = 0; index < node_count; ++index) get_host(index).kill();
       set_cluster_version(version);
@@ -95,11 +95,12 @@ class NbdDiskCluster : public DiskCluster {
     const std::vector<nbd::NbdThread> threads{
         {.runtime = node.get_runtime(),
          .provider = get_service(node_index).get_export_provider(0)}};
-    auto& server = node.create_object<nbd::NbdServer>(threads, nullptr);
+    auto& server = node.create_object<nbd::NbdServer>(threads, nullptr, server_options_);
     node.get_runtime().run_in_scope([&] { EXPECT_OK(server.listen(address)); });
     return address;
   }
 
+  const nbd::NbdServerOptions server_options_;
   simulator::Host& gateway_host_ = add_host("gateway");
   std::vector<std::string> node_addresses_;
   std::shared_ptr<MemoryOriginStore> origin_store_ = std::make_shared<MemoryOriginStore>();

@@ -15,24 +15,19 @@ constexpr size_t stalled_disk_count = 3 * pool_request_count;
 
 enum class Stall { hold, history_quota, missing_object };
 
-// Node 0 owns every disk. Its second NBD server has shared space for only a few requests.
+// Node 0 owns every disk. Its NBD server has shared space for only a few requests.
 class StallCluster : public NbdDiskCluster {
  public:
-  explicit StallCluster(uint64_t seed)
-      : NbdDiskCluster(false, meta::supported_cluster_version, seed) {
-    SimulatedNode& node = get_node(0);
-    const std::vector<nbd::NbdThread> threads{
-        {.runtime = node.get_runtime(), .provider = get_service(0).get_export_provider(0)}};
-    auto& server = node.create_object<nbd::NbdServer>(
-        threads, nullptr,
-        nbd::NbdServerOptions{.private_buffer_bytes = block_size,
-                              .shared_buffer_bytes = pool_request_count * request_size});
-    node.get_runtime().run_in_scope([&] { EXPECT_OK(server.listen(address)); });
+  explicit StallCluster(uint64_t seed, const char* address = owner_address)
+      : NbdDiskCluster(false, meta::supported_cluster_version, seed,
+                       {.private_buffer_bytes = block_size,
+                        .shared_buffer_bytes = pool_request_count * request_size}) {
     other_client_ = connect(address);
     for (size_t index = 0; index < stalled_disk_count; ++index) {
       const std::string name = fmt::format("disk-{}", index);
       const DiskRecord record =
           run_admin(get_admin().create_disk(make_new_disk(name, test_disk_size))).value();
+      EXPECT_OK(attach(0, name));
       clients_.push_back(run(nbd::NbdClient::connect(get_driver(), address, name)).value());
       auto& owner = dynamic_cast<DiskServer&>(get_service(0).get_export_provider(0));
       disks_.push_back(owner.get_streams().find_stream()->find_disk(DiskId{record.id()}).get());
@@ -81,8 +76,6 @@ class StallCluster : public NbdDiskCluster {
   }
 
  private:
-  static constexpr const char* address = "node1:10900";
-
   size_t pending_count_ = 0;
   Client other_client_;
   std::vector<Client> clients_;
@@ -135,6 +128,21 @@ TEST(StalledDiskTest, WritesThatHadFilledThePoolBeforeTheStallStopNoOtherDisk) {
       cluster.set_stalled(index, Stall::missing_object, false);
     return cluster.wait_for_replies();
   });
+}
+
+TEST(StalledDiskTest, GatewayResendsTheWritesThatExceedTheOverflow) {
+  StallCluster cluster(get_first_seed(), StallCluster::gateway_address);
+  for (size_t index = 0; index < stalled_disk_count; ++index) {
+    cluster.set_congested(index, true);
+    cluster.submit_request(index, /*is_write=*/true);
+    cluster.run_for(1s);
+    cluster.set_congested(index, false);
+    cluster.set_stalled(index, Stall::missing_object, true);
+  }
+  EXPECT_OK(cluster.check_other_disk_is_served());
+  for (size_t index = 0; index < stalled_disk_count; ++index)
+    cluster.set_stalled(index, Stall::missing_object, false);
+  EXPECT_OK(cluster.wait_for_replies());
 }
 
 }  // namespace
