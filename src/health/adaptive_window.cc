@@ -11,7 +11,9 @@ AdaptiveWindow::AdaptiveWindow(Options options) : options_(options) {
 
 void AdaptiveWindow::record_transfer(uint64_t size, uint64_t in_flight_bytes, Duration latency) {
   latency = std::max<Duration>(latency, 1us);
-  if (base_latency_ == Duration{} || latency < base_latency_) {
+  // The latency of a first transfer that is large or queued says nothing about the path.
+  if (base_latency_ == Duration{} ? in_flight_bytes <= options_.min_size
+                                  : latency < base_latency_) {
     base_latency_ = latency;
   } else if (size_ <= options_.min_size) {
     // A latency that the smallest window does not lower belongs to the path.

@@ -188,8 +188,13 @@ bool AdmissionController::charge_guarantee(DiskAdmission& disk, uint64_t cost) {
 // A disk may hold as much of the reserve as is still free, so the disks that have used much of it
 // always leave some for the others.
 bool AdmissionController::try_use_reserve(DiskAdmission& disk, uint64_t cost) {
-  // The log is first in, first out, so the bytes in flight delay every later write.
-  if (backlog_.get_in_flight_bytes() >= 2 * log_window_.get_size() &&
+  // The log is first in, first out, so the bytes in flight delay every later write. One small write
+  // per disk adds little to that, and would otherwise wait for a large one of every other disk.
+  const bool is_lone_small_write =
+      disk.in_flight_bytes == 0 && cost <= compute_write_cost(2 * block_size);
+  const uint64_t max_bytes =
+      is_lone_small_write ? context_.options.max_in_flight_bytes : log_window_.get_size();
+  if (backlog_.get_in_flight_bytes() >= 2 * max_bytes &&
       is_rule_enforced("disk.reserve_keeps_in_flight_bound")) {
     return false;
   }

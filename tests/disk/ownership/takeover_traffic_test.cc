@@ -9,14 +9,15 @@ constexpr uint32_t write_size = 64 * kibibyte;
 
 // Node 1 takes over unfolded writes that need two seconds of its link.
 TEST(TakeoverTrafficTest, RecoveredPayloadsAreReadOnceAndDelayNoClient) {
-  DiskCluster cluster(1, {.max_fold_delay = 1h});
+  DiskCluster cluster(1, {.fold_threshold_bytes = gibibyte, .max_fold_delay = 1h});
+  // All writes are equal, since in this cluster a fold's puts would share the log's connections.
   std::string text(write_size, 0);
+  std::ranges::generate(text, std::mt19937(1));
   for (size_t index = 0; index < disk_count; ++index) {
     const std::string name = fmt::format("disk{}", index);
     ASSERT_OK(cluster.create_disk(name, disk_size));
     const TestClient client = cluster.attach(0, name).value();
     for (uint64_t offset = 0; offset < disk_size; offset += write_size) {
-      std::ranges::generate(text, std::mt19937(index * disk_size + offset));
       ASSERT_OK(cluster.run(cluster.submit_and_wait(
           client, {.offset = offset, .length = write_size, .payload = to_bytes(text)})));
     }
@@ -43,7 +44,7 @@ TEST(TakeoverTrafficTest, RecoveredPayloadsAreReadOnceAndDelayNoClient) {
     cluster.run_for(50ms);
   }
   ASSERT_OK(cluster.fold_disk(fmt::format("disk{}", disk_count - 1)));
-  EXPECT_LT(max_latency, 500ms);
+  EXPECT_LT(max_latency, 300ms);
   EXPECT_LT(cluster.get_host(1).get_traffic().received_bytes - initial_bytes,
             disk_count * disk_size * 3 / 2);
 }
