@@ -41,6 +41,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [Disks that stalled one after another still filled the buffer pool](bugs/stalled-payloads-exceed-overflow.md) | 2027-01-10 | open |
 | [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | limit |
 | [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | limit |
 | [A replacement node is bound to the disk of an earlier reconnection](bugs/replacement-node-is-bound-to-old-disk.md) | 2027-01-09 | limit |
@@ -83,6 +84,7 @@ Generated by `scripts/index-journal`.
 | [A gateway restarted the reads of a rate-limited past state](bugs/limited-past-state-restarts.md) | 2027-01-09 | fixed |
 | [A lost block of an unfolded write blocked folds and collection](bugs/lost-reference-blocks-folds.md) | 2027-01-09 | fixed |
 | [A move blocked a busy disk until its thread's whole backlog was folded](bugs/move-blocked-writes-for-a-fold.md) | 2027-01-10 | fixed |
+| [On slow log devices, the balancer's moves stalled a reader](bugs/moves-between-saturated-devices.md) | 2027-01-10 | fixed |
 | [An open past state was unpinned after an hour](bugs/open-past-state-is-unpinned.md) | 2027-01-09 | fixed |
 | [An operation spread one disk's wrong timestamp to all of its disks](bugs/operation-spreads-wrong-timestamp.md) | 2027-01-10 | fixed |
 | [History could not expire once other files had taken the reserves](bugs/other-files-block-expiry.md) | 2027-01-09 | fixed |
@@ -91,6 +93,7 @@ Generated by `scripts/index-journal`.
 | [Unaligned trims stopped folds and expiry on a full cluster](bugs/partial-trims-block-folds.md) | 2027-01-09 | fixed |
 | [Progress reports hid a server whose reads hung](bugs/progress-reports-hide-hung-reads.md) | 2027-01-09 | fixed |
 | [`purge --damaged` destroyed an intact disk that reused a name](bugs/purge-damaged-reused-name.md) | 2027-01-09 | fixed |
+| [On saturated devices, a quiet disk's writes waited for seconds](bugs/quiet-disk-waits-on-saturated-devices.md) | 2027-01-10 | fixed |
 | [`replay --from-time` accepted a time within the lead of a floor](bugs/range-start-ignores-floor-leads.md) | 2027-01-10 | fixed |
 | [Three ways around a disk's rate limits](bugs/rate-limits-bypassed.md) | 2027-01-09 | fixed |
 | [Small reads after a change of owner took gigabytes](bugs/reads-after-move-exhaust-memory.md) | 2027-01-09 | fixed |
@@ -99,6 +102,7 @@ Generated by `scripts/index-journal`.
 | [A takeover revoked the attachment that `disk attach --force` had just returned](bugs/recovered-join-revokes-forced-attachment.md) | 2027-01-10 | fixed |
 | [A second restore to the same state counted the whole disk toward the history quota](bugs/repeated-restore-counts-whole-disk.md) | 2027-01-10 | fixed |
 | [A replay failed with `not_found` during a partition](bugs/replay-fails-during-partition.md) | 2027-01-09 | fixed |
+| [A resize or a change of the retention blocked writes for a whole fold](bugs/resize-and-retention-block-writes.md) | 2027-01-10 | fixed |
 | [A restore of several disks to one time broke the order of writes](bugs/restore-of-several-disks-broke-write-order.md) | 2027-01-10 | fixed |
 | [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |
 | [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | fixed |

@@ -106,7 +106,7 @@ ThreadLoad StreamSupervisor::get_load() const {
   load.set_is_lagging(stream_->get_state().admission.is_lagging());
   std::vector<std::pair<double, DiskId>> movable_disks;
   std::set<uint64_t> gateway_ids;
-  const bool may_move_disks = !are_most_log_devices_saturated(context_);
+  const bool may_move_disks = !load.is_congested() || !are_most_log_devices_saturated(context_);
   for (const auto& [disk_id, disk] : stream_->get_state().disks) {
     if (disk->is_closed()) continue;
     if (disk->attachments.get_gateway_id() != 0)

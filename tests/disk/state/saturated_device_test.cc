@@ -121,6 +121,25 @@ TEST(SaturatedDeviceTest, LatencyOfAnUnsaturatedLogDoesNotLimitADiskToOneMebibyt
   EXPECT_GT(hot.written_bytes, 75 * mebibyte);
 }
 
+TEST(SaturatedDeviceTest, NoDiskMovesWhileMostLogDevicesAreSaturated) {
+  SaturatedCluster cluster(DiskServerOptions().max_in_flight_bytes);
+  ASSERT_OK(cluster.create_disk("movable"));
+  ASSERT_OK(cluster.attach(0, {.export_name = "movable", .is_resumable = true}));
+  auto& server = dynamic_cast<DiskServer&>(cluster.get_service(0).get_export_provider(0));
+  const auto get_load = [&] {
+    return cluster.get_node(0).get_runtime().run_in_scope(
+        [&] { return server.get_streams().get_load(); });
+  };
+  cluster.add_disks(busy_disk_count, {.write_size = 128 * kibibyte});
+  ThreadLoad saturated_load;
+  cluster.schedule_after(7s, [&] { saturated_load = get_load(); });
+  ASSERT_OK(cluster.run_load(8s));
+  EXPECT_TRUE(saturated_load.is_congested());
+  EXPECT_EQ(saturated_load.movable_disks_size(), 0);
+  cluster.run_for(10s);
+  EXPECT_EQ(get_load().movable_disks_size(), 1);
+}
+
 // By their number, the disks with large writes deserve a quarter of the bytes. They are always
 // overdue, which adds at most half.
 TEST(SaturatedDeviceTest, OverdueWritesLeaveAShareToTheOthers) {
