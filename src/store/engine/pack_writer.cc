@@ -131,10 +131,12 @@ PackWriter::Commit& PackWriter::add_data_commit(CommitIterator position,
 
 // An expedited commit costs a sync, so it passes at least max_io_size bytes of other classes.
 PackWriter::Commit* PackWriter::find_expedited_commit(const EncodedObject& object) {
+  // An object does not pass a rotation.
+  if (std::ranges::any_of(commits_, [](const Commit& commit) { return !commit.extent; }))
+    return nullptr;
   auto position = commits_.end();
   uint64_t passed_bytes = 0;
   for (auto commit = commits_.begin(); commit != commits_.end(); ++commit) {
-    if (!commit->extent) return nullptr;  // The object belongs in the pack after the rotation.
     if (commit->accepts_objects && position == commits_.end()) {
       if (commit->is_expedited && commit->extent->has_space_for(object)) return &*commit;
       if (!commit->is_expedited && !commit->follows_expedited) position = commit;
