@@ -21,6 +21,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [What is left of the CPU time that all paths share](measurements/cost-of-wake-ups.md) | 2027-01-10 | recorded |
 | [Two causes of latency outliers](measurements/latency-outliers.md) | 2027-01-09 | recorded |
 | [Overload, background work and the virtual disk](measurements/overload-and-the-device.md) | 2027-01-08 | recorded |
 | [The cost of TLS](measurements/tls-cost.md) | 2027-01-08 | recorded |

@@ -49,3 +49,15 @@ Commit d0e230f with stripes against af1c1a6, with a warm-up of 5 s:
 | `unaligned` | 245, 250, 238; 362, 401, 452 | 58, 61, 58; 79, 84, 104 | 7.2, 7.2, 7.7; 236, 129, 11 |
 | `upgrade` | 1,753, 1,596, 1,591; 3,006, 2,925, 3,062 | 396, 366, 365; 471, 456, 477 | 6.1, 5.7, 6.1; 9.3, 9.7, 9.6 |
 | `cold-reads` | 229, 242, 235; 229, 241, 230 | 108, 111, 108; 109, 113, 109 | reads: 1.5, 1.5, 1.5; 1.9, 2.0, 2.0 |
+
+## The same trial with a lower median
+
+On 2027-01-10 the write p50 of `mixed` was 1.9 ms, and first touches of huge pages were most of the server threads' long iterations. So the reverted thread was tried again, as a preloaded library,
+in two alternating pairs of runs on 8 cores of a shared VM. It lowered the page faults of the server and store threads from 0.3 and 0.6% of all samples to 0.1%, and itself took 0.02 cores, or 0.7%.
+
+| ms | without | with |
+|---|---|---|
+| write p99 | 44.5, 8.6 | 10.4, 9.3 |
+| read p99 | 18.7, 4.9 | 6.1, 4.7 |
+
+The first pair had steal time, and other work shared the device. The quiet pair shows no gain, so it stays out.
