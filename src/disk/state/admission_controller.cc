@@ -75,7 +75,7 @@ bool AdmissionController::try_admit_write(DiskAdmission& disk, uint64_t payload_
     return is_guaranteed && context_.store.estimate_client_space().may_collection_free_space &&
            is_rule_enforced("disk.quiet_disk_passes_wait_for_space") && try_use_reserve(disk, cost);
   }
-  if (queue_.empty() && !is_pacing() && backlog_.get_in_flight_bytes() < log_window_.get_size()) {
+  if (queue_.empty() && !is_pacing() && backlog_.get_in_flight_bytes() < get_in_flight_bound()) {
     if (std::exchange(used_reserve_bytes_, 0) > 0)
       reserve_clock_ += get_max_unfolded_bytes() / reserve_divisor;
     return true;
@@ -118,6 +118,8 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   entry.reset();
   co_await reserve_headroom(disk, payload_size);
 }
+
+uint64_t AdmissionController::get_in_flight_bound() const { return log_window_.get_size(); }
 
 bool AdmissionController::has_disk_capacity(const DiskAdmission& disk) const {
   return disk.in_flight_bytes < scale_by_log_latency(context_.options.max_disk_in_flight_bytes) &&
@@ -193,7 +195,7 @@ bool AdmissionController::try_use_reserve(DiskAdmission& disk, uint64_t cost) {
   const bool is_lone_small_write =
       disk.in_flight_bytes == 0 && cost <= compute_write_cost(2 * block_size);
   const uint64_t max_bytes =
-      is_lone_small_write ? context_.options.max_in_flight_bytes : log_window_.get_size();
+      is_lone_small_write ? context_.options.max_in_flight_bytes : get_in_flight_bound();
   if (backlog_.get_in_flight_bytes() >= 2 * max_bytes &&
       is_rule_enforced("disk.reserve_keeps_in_flight_bound")) {
     return false;
@@ -383,7 +385,7 @@ bool AdmissionController::has_capacity(uint64_t cost) const {
 
 // The writes that have passed the queue raise its bound on bytes in flight, or they could fill it.
 bool AdmissionController::has_backlog_capacity() const {
-  const uint64_t max_bytes = log_window_.get_size();
+  const uint64_t max_bytes = get_in_flight_bound();
   return (get_free_bytes() > 0 &&
           backlog_.get_in_flight_bytes() < max_bytes + std::min(used_reserve_bytes_, max_bytes)) ||
          writer_.is_fenced();
@@ -391,7 +393,7 @@ bool AdmissionController::has_backlog_capacity() const {
 
 bool AdmissionController::is_congested() const {
   return backlog_.get_in_flight_bytes() >
-             std::min(log_window_.get_size(), context_.options.max_in_flight_bytes / 2) ||
+             std::min(get_in_flight_bound(), context_.options.max_in_flight_bytes / 2) ||
          has_paced_writes();
 }
 

@@ -112,6 +112,7 @@ class AdmissionController {
   bool has_backlog_capacity() const;
   bool must_trims_wait() const;
   bool has_disk_capacity(const DiskAdmission& disk) const;
+  uint64_t get_in_flight_bound() const;  // Of the stream.
   uint64_t scale_by_log_latency(uint64_t in_flight_bound) const;
   // Returns true if disk is still within its guaranteed rate.
   bool charge_guarantee(DiskAdmission& disk, uint64_t cost);
