@@ -119,7 +119,9 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   co_await reserve_headroom(disk, payload_size);
 }
 
-uint64_t AdmissionController::get_in_flight_bound() const { return log_window_.get_size(); }
+uint64_t AdmissionController::get_in_flight_bound() const {
+  return std::min(log_window_.get_size(), context_.options.max_in_flight_bytes);
+}
 
 bool AdmissionController::has_disk_capacity(const DiskAdmission& disk) const {
   return disk.in_flight_bytes < scale_by_log_latency(context_.options.max_disk_in_flight_bytes) &&
@@ -130,9 +132,8 @@ bool AdmissionController::has_disk_capacity(const DiskAdmission& disk) const {
 // (journal/log/decisions/in-flight-bounds.md).
 uint64_t AdmissionController::scale_by_log_latency(uint64_t in_flight_bound) const {
   constexpr Duration base_latency = 6ms;
-  constexpr int max_factor = 3;
   const Duration latency = writer_.get_smoothed_latency();
-  return in_flight_bound * std::clamp(latency, base_latency, max_factor * base_latency) /
+  return in_flight_bound * std::clamp(latency, base_latency, max_in_flight_factor * base_latency) /
          base_latency;
 }
 

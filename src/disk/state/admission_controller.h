@@ -77,6 +77,8 @@ class AdmissionController {
   }
 
  private:
+  static constexpr int max_in_flight_factor = 3;  // Of scale_by_log_latency.
+
   struct RunningFold {
     uint64_t total_bytes = 0;
     uint64_t repaid_bytes = 0;  // The part of total_bytes that repays the overdraft.
@@ -120,7 +122,7 @@ class AdmissionController {
   ServerContext& context_;
   const log::StreamWriter& writer_;
   const Backlog& backlog_;
-  LogWindow log_window_{context_.options.max_in_flight_bytes};
+  LogWindow log_window_{max_in_flight_factor * context_.options.max_in_flight_bytes};
   WriteQueue queue_{context_.runtime};
   size_t waiting_count_ = 0;  // Of calls of admit_write.
   MonotonicTime progress_time_;
