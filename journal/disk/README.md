@@ -18,6 +18,7 @@ Generated by `scripts/index-journal`.
 | [What a byte costs after the log, and hashing it before](decisions/hashing-logged-writes.md) | 2027-01-10 | current |
 | [Large reads without read-ahead into the cache](decisions/large-reads-without-read-ahead.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
+| [The balancer ignores a burst that has ended](decisions/load-without-bursts.md) | 2027-01-10 | current |
 | [Moving the disk that causes the load](decisions/moving-the-dominant-disk.md) | 2027-01-08 | current |
 | [Overdue writes pass the fair queue](decisions/overdue-writes.md) | 2027-01-10 | current |
 | [Pacing writes by the free backlog space](decisions/pacing-writes.md) | 2027-01-10 | current |
@@ -36,6 +37,7 @@ Generated by `scripts/index-journal`.
 | [How far the fold is from its floor](measurements/floor-of-the-fold.md) | 2027-01-10 | recorded |
 | [What a write costs after its acknowledgement](measurements/fold-cost.md) | 2027-01-09 | recorded |
 | [`restore-many` of 2,000 disks](measurements/restore-many.md) | 2027-01-10 | recorded |
+| [Two paused owners](measurements/two-paused-owners.md) | 2027-01-10 | recorded |
 
 ## Bugs
 

@@ -8,7 +8,7 @@ Date: 2027-01-10. Commit: a05eeecb. Status: fixed.
 
 **Cause.** Observers compared only round trips. A fold queues 20 ms of bytes on its own link, so the owner was the outlier wherever its disks went. Any delay of 0.8 s was also enough for an evacuation that outlasted it by 5 s.
 
-**Fix.** Each report has the process's current and peak traffic. [The decision](../decisions/load-is-not-slowness.md) has the three rules. The same load gave no verdict, 8.1 MiB/s and a stall of 1.0 s (one run each).
+**Fix.** Each report has the process's current and peak traffic. [The decision](../decisions/load-is-not-slowness.md) has the three rules. The same load gave no verdict, 8.1 MiB/s and a stall of 1.0 s, and in a later run 8.0 MiB/s and 1.2 s; the unfixed build ran once. A later run on the rented machines, at 32,000 requests/s, had no verdict in 230 s.
 
 **Tests.** `NodeWhoseClientsFillItsLinkKeepsItsDisks`, `BusyDiskLeavesAnOwnerWithASlowNetwork`, `RecurringShortDelaysCauseOneEvacuationAndHideNoSlowNode`, `LinkLoadTest`, `DelayHistoryTest`.
 

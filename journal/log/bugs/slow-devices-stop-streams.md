@@ -12,4 +12,4 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Cost.** A device that stalls during a frame of 2 MiB refuses requests after 5 s instead of 1. Writers still leave it after their hedge delay, unless three members stall at once. Devices below 512 KiB/s still count as stalled.
 
-**What is left.** On d6f7602, with the faster moves, the finder's script had no roll and no takeover, but a reader still stalled for 3.8 s.
+**What is left.** On d6f7602, with the faster moves, the finder's script had no roll and no takeover, but a reader still stalled for 3.8 s. [The balancer's moves](../../disk/bugs/moves-between-saturated-devices.md) caused that.
