@@ -150,7 +150,8 @@ class HistoryBenchmark {
     walk.set_kind(gc::GcWalk::HISTORY);
     walk.set_source(serialize_hash(history_->get_head_hash()));
     walk.set_last_key(UINT64_MAX);
-    gc::ObjectWalker walker(store_, sink, walk);
+    Semaphore leaf_slots(1);
+    gc::ObjectWalker walker(store_, sink, walk, leaf_slots);
     const Status status = co_await walker.mark_objects();
     VARVE_CHECK(status.ok(), "the walk failed: {}", status);
     co_return sink;
