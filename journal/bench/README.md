@@ -23,6 +23,7 @@ Generated by `scripts/index-journal`.
 | [All figures of the runs on 10 to 249 machines](measurements/fleet-details.md) | 2027-01-09 | recorded |
 | [Packets and takeovers at 249 machines](measurements/fleet-packets.md) | 2027-01-09 | recorded |
 | [249 machines again, with ticks, peer health and stripes](measurements/fleet-with-stripes.md) | 2027-01-09 | recorded |
+| [The full size, with collection](measurements/full-size-with-collection.md) | 2027-01-10 | recorded |
 | [2,000 gateways and 100,000 disks on one machine](measurements/many-gateways.md) | 2027-01-10 | recorded |
 | [Where the CPU time of `mixed` goes](measurements/profile-of-mixed.md) | 2027-01-10 | recorded |
 | [The first runs of the read scenarios](measurements/read-scenarios.md) | 2027-01-10 | recorded |
