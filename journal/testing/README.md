@@ -30,6 +30,7 @@ Generated by `scripts/index-journal`.
 | [Independent check of cluster version 2](measurements/independent-check-version-2.md) | 2027-01-08 | recorded |
 | [Independent check of cluster version 3](measurements/independent-check-version-3.md) | 2027-01-10 | recorded |
 | [An independent test of the backup, forced recoveries and vhost-user](measurements/independent-test-of-backup-and-vhost-user.md) | 2027-01-10 | recorded |
+| [An independent test of the forced recovery, and a review of the changed tests](measurements/independent-test-of-forced-recovery-and-changed-tests.md) | 2027-01-10 | recorded |
 | [An independent test of operations, the rollback check and accepted losses](measurements/independent-test-of-operations.md) | 2027-01-10 | recorded |
 | [An independent test of payload stripes, drop lists and erasure](measurements/independent-test-of-payload-stripes.md) | 2027-01-10 | recorded |
 | [An independent test of the HTTP API, the recovery of etcd and dirty bitmaps](measurements/independent-test-of-the-api-and-recovery.md) | 2027-01-10 | recorded |
