@@ -259,6 +259,10 @@ TEST_F(SlowFoldCommandTest, ResizeDelaysNoWrite) {
 }
 
 TEST_F(SlowFoldCommandTest, ShorterRetentionDelaysNoWriteAndKeepsUnfoldedStates) {
+  // The running fold has two entries, and a third follows.
+  ASSERT_OK(cluster_.write_text(client_, "other"));
+  cluster_.run_for(DiskServerOptions().max_fold_delay + 1s);
+  ASSERT_OK(cluster_.write_text(client_, "third"));
   ASSERT_OK(run_beside_writes(cluster_.get_admin().change_settings("a", {.retention = 1s})));
   get_store().delay_large_puts(/*min_block_count=*/1, 0s);
   for (int count = 0; count < 3; ++count) {
