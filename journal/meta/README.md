@@ -34,6 +34,7 @@ Generated by `scripts/index-journal`.
 | [After a backward correction of the clocks, a restore by time lacked writes](bugs/backward-correction-repeats-times.md) | 2027-01-09 | fixed |
 | [After an unverified start, a restore by time contained later writes](bugs/clamped-timestamps-hide-an-ambiguous-time.md) | 2027-01-09 | fixed |
 | [A restore by time was wrong while cluster time was off](bugs/clock-error-has-no-bound.md) | 2027-01-09 | fixed |
+| [A recovery could be confirmed while a sealed disk had no clone](bugs/confirmation-ignores-pending-clones.md) | 2027-01-10 | fixed |
 | [One cut-off node let `reset-etcd` pass on a working etcd](bugs/cut-off-coordinator-passes-the-guard.md) | 2027-01-10 | fixed |
 | [A node without files joined an etcd that had started without its data](bugs/empty-node-joins-empty-etcd.md) | 2027-01-09 | fixed |
 | [The first upgraded node did not start although etcd had a quorum](bugs/first-upgraded-node-counts-removed-members.md) | 2027-01-09 | fixed |
@@ -47,10 +48,12 @@ Generated by `scripts/index-journal`.
 | [One tenant's labels gave other tenants `EIO`, and aborted a node](bugs/merged-transaction-exceeds-etcd-limit.md) | 2027-01-10 | fixed |
 | [Two wrong clocks set the cluster's time](bugs/minority-sets-cluster-time.md) | 2027-01-09 | fixed |
 | [One node's monotonic clock misdated its writes](bugs/monotonic-clock-misdates-writes.md) | 2027-01-09 | fixed |
+| [A snapshot that moved to the clone of a sealed disk counted whole](bugs/moved-snapshot-counts-whole.md) | 2027-01-10 | fixed |
 | [A node without progress stays on an older member of etcd](bugs/node-without-progress-stays-on-an-older-member.md) | 2027-01-10 | fixed |
 | [Nodes accept an etcd that was restored from an older snapshot](bugs/older-etcd-is-accepted.md) | 2027-01-10 | fixed |
 | [A plaintext cluster swept the store of another cluster](bugs/other-cluster-on-reused-host.md) | 2027-01-09 | fixed |
 | [History expired during an outage](bugs/outage-counts-as-uptime.md) | 2027-01-09 | fixed |
+| [The clone of a sealed disk got its project's lower maximum retention](bugs/recovery-clone-loses-its-retention.md) | 2027-01-10 | fixed |
 | [A recovery undid a confirmed drain, and lost a disk after a damaged last frame](bugs/recovery-undoes-confirmed-changes.md) | 2027-01-10 | fixed |
 | [A restore to a repeated time included later writes](bugs/repeated-time-has-later-writes.md) | 2027-01-09 | fixed |
 | [A resize during a start on wrong clocks got the times of other disks refused](bugs/resize-on-wrong-clocks-refuses-other-disks.md) | 2027-01-09 | fixed |
@@ -58,7 +61,10 @@ Generated by `scripts/index-journal`.
 | [A second recovery while the log opens stalls disks (KI-70)](bugs/restart-while-the-log-opens.md) | 2027-01-10 | fixed |
 | [After a recovery, a returning node answered from the former keys](bugs/returning-node-reads-former-keys.md) | 2027-01-10 | fixed |
 | [A node with another node's directory waited for ever, and blamed etcd](bugs/reused-directory-blames-etcd.md) | 2027-01-09 | fixed |
+| [The data of a sealed disk counted against the history quota](bugs/sealed-data-counts-as-history.md) | 2027-01-10 | fixed |
+| [A sealed disk's history expired by a retention whose increase was lost](bugs/sealed-history-expires-by-an-undone-retention.md) | 2027-01-10 | fixed |
 | [One slow sample put a starting clock 0.3 s off](bugs/slow-sample-sets-start-time.md) | 2027-01-09 | fixed |
 | [A former owner whose clock stopped served a stale read](bugs/stale-read-after-stopped-clock.md) | 2027-01-09 | fixed |
 | [A node with a stalled log device never restarted after a recovery](bugs/stalled-device-blocks-restart-after-recovery.md) | 2027-01-10 | fixed |
+| [A disk that was undeleted after a confirmed recovery took no client](bugs/undeleted-disk-awaits-its-sealing.md) | 2027-01-10 | fixed |
 | [One wrong clock kept three of five nodes from starting](bugs/wrong-clock-blocks-start.md) | 2027-01-09 | fixed |

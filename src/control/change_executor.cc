@@ -278,10 +278,12 @@ Task<Status> ChangeExecutor::delete_disk(std::string name, const admin::Delete& 
 
 Task<Status> ChangeExecutor::undelete_disk(std::string name, bool is_image,
                                            const meta::OperationGuard& guard) {
-  VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(co_await disk::find_deleted_disk(context_.meta, name),
-                                             is_image, "undelete"));
-  co_return co_await disks_.call_on_admin_loop(&disk::DiskAdmin::undelete_disk, std::move(name),
-                                               guard);
+  const Result<disk::VersionedDisk> deleted = co_await disk::find_deleted_disk(context_.meta, name);
+  VARVE_CO_ASSIGN_OR_RETURN(name, check_kind(deleted, is_image, "undelete"));
+  VARVE_CO_RETURN_IF_ERROR(
+      co_await disks_.call_on_admin_loop(&disk::DiskAdmin::undelete_disk, std::move(name), guard));
+  if (!deleted->value.may_lack_writes()) co_return Status();
+  co_return co_await replace_undeleted_disks(context_, disks_, guard);
 }
 
 Task<Status> ChangeExecutor::change_settings(admin::ChangeSettings request,

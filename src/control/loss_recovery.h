@@ -20,4 +20,9 @@ Task<Result<admin::ChangeResponse>> accept_damage(meta::NodeContext context, Dis
                                                   admin::AcceptDamage request,
                                                   meta::OperationGuard guard);
 
+// Seals each disk that was deleted during a forced recovery and is live again, and clones it under
+// its name. Does nothing before the confirmation, since accept_losses then includes such a disk.
+Task<Status> replace_undeleted_disks(meta::NodeContext context, DiskAdminProxy disks,
+                                     meta::OperationGuard guard);
+
 }  // namespace varve::control

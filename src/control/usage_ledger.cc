@@ -90,8 +90,9 @@ void update_row(disk::DiskUsageRow& row, const DiskSample& sample) {
   count_requests(row, record, counters);
   row.set_snapshot_bytes(disk::estimate_snapshot_bytes(
       sample.snapshots, record, counters.oldest_sequence(), counters.oldest_changed_bytes()));
-  const uint64_t data_bytes =
-      record.is_deleted() || record.is_image() ? activity.private_bytes() : 0;
+  // The data of a sealed disk is the live data of its clone.
+  const bool counts_data = (record.is_deleted() && !record.is_sealed()) || record.is_image();
+  const uint64_t data_bytes = counts_data ? activity.private_bytes() : 0;
   row.set_history_bytes(std::max(activity.history_bytes(), data_bytes) + row.snapshot_bytes());
   row.set_sampled_checksum(compute_checksum(sample));
 }

@@ -4,6 +4,7 @@
 #include "history/expiry.h"
 #include "history/history_index.h"
 #include "history/history_queries.h"
+#include "history/initial_head.h"
 #include "history/layer_writer.h"
 #include "history/overlay.h"
 
@@ -252,14 +253,8 @@ Task<Result<Hash>> create_disk_head(HistoryContext& context, Checkpoint checkpoi
   if (image_id != DiskId{}) {
     VARVE_CO_RETURN_IF_ERROR(co_await share_layers(context, checkpoint.layers, image_id, writer));
   }
-  DiskHead head;
-  head.size_bytes = checkpoint.size_bytes;
-  head.open_interval.start.sequence = first_sequence;
-  head.open_interval.start.timestamp = now.wall_time;
-  head.open_interval.checkpoint = std::move(checkpoint);
-  head.set_last_position(head.open_interval.start);
-  head.set_oldest_position(head.open_interval.start);
-  co_return writer.add_object(head.encode());
+  const HistoryPosition start{first_sequence, now.wall_time, {}};
+  co_return writer.add_object(make_initial_head(std::move(checkpoint), start).encode());
 }
 
 }  // namespace varve::history

@@ -51,6 +51,20 @@ class RecoveryCluster : public NodeCluster {
     query.set_describe_disk(name);
     return run(get_admin().run_query(query), 2min).value().details();
   }
+  uint64_t read_history_bytes(const std::string& project_name) {
+    run_for(2s);  // A report repeats a sample of the last second.
+    admin::Query query;
+    query.mutable_read_usage()->set_project_name(project_name);
+    return run(get_admin().run_query(query), 2min).value().usage().sum().history_bytes();
+  }
+  // Writes the first block_count blocks through a connection of its own.
+  Status write_blocks(const std::string& name, uint64_t block_count) {
+    VARVE_ASSIGN_OR_RETURN(const auto client, connect_to_disk(name));
+    for (uint64_t index = 0; index < block_count; ++index)
+      VARVE_RETURN_IF_ERROR(write_block(*client, index));
+    run(client->disconnect());
+    return {};
+  }
   Status collect_garbage() {
     admin::Query query;
     query.mutable_collect_garbage();
@@ -329,6 +343,98 @@ TEST(EtcdRecoveryTest, CloneWithTheNameOfASealedDiskTakesItsGroupAndSnapshots) {
   client = cluster.connect_to_disk("b").value();
   EXPECT_OK(cluster.check_blocks(*client, 1));
   EXPECT_FALSE(cluster.check_blocks(*client, 2).ok());
+}
+
+TEST(EtcdRecoveryTest, ConfirmationGivesASealedDiskTheLongerRetentionOfItsClone) {
+  RecoveryCluster cluster(get_first_seed());
+  ASSERT_OK(cluster.apply_text_change(
+      "create_disks { disks { name: 'b' size_bytes: 8192 retention_ns: 200000000000 } }"));
+  ASSERT_OK(cluster.write_blocks("b", 2));
+  const uint64_t sealed_id = cluster.describe_disk("b").disk().id();
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(accept_losses(cluster));
+  ASSERT_OK(cluster.apply_text_change("change_settings { name: 'b' retention_ns: 3600000000000 }"));
+  ASSERT_OK(cluster.apply_text_change("confirm_recovery {}"));
+  cluster.run_for(5min);
+  ASSERT_OK(cluster.collect_garbage());
+  const auto reader = cluster.connect_to_disk(fmt::format("b:{:016x}@1", sealed_id));
+  ASSERT_OK(reader.status());
+  EXPECT_OK(cluster.check_blocks(**reader, 1));
+}
+
+TEST(EtcdRecoveryTest, CloneOfASealedDiskKeepsARetentionAboveTheQuota) {
+  RecoveryCluster cluster(get_first_seed());
+  for (const char* change :
+       {"change_project { name: 'acme' is_creation: true }",
+        "create_disks { disks { name: 'acme/b' size_bytes: 8192 retention_ns: 3600000000000 } }",
+        "change_project { name: 'acme' max_retention_ns: 60000000000 }"}) {
+    ASSERT_OK(cluster.apply_text_change(change));
+  }
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(accept_losses(cluster));
+  EXPECT_EQ(Duration(cluster.describe_disk("acme/b").disk().retention_ns()), 1h);
+}
+
+// Creates acme/b with eight blocks of data, and expires its history.
+Status create_disk_without_history(RecoveryCluster& cluster) {
+  VARVE_RETURN_IF_ERROR(
+      cluster.apply_text_change("change_project { name: 'acme' is_creation: true }"));
+  VARVE_RETURN_IF_ERROR(cluster.apply_text_change(
+      "create_disks { disks { name: 'acme/b' size_bytes: 65536 retention_ns: 5000000000 } }"));
+  VARVE_RETURN_IF_ERROR(cluster.write_blocks("acme/b", 8));
+  cluster.run_for(2min);
+  return cluster.collect_garbage();
+}
+
+TEST(EtcdRecoveryTest, DataOfASealedDiskIsNoHistory) {
+  RecoveryCluster cluster(get_first_seed());
+  ASSERT_OK(create_disk_without_history(cluster));
+  ASSERT_EQ(cluster.read_history_bytes("acme"), 0);
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(accept_losses(cluster));
+  EXPECT_EQ(cluster.read_history_bytes("acme"), 0);
+}
+
+TEST(EtcdRecoveryTest, MovedSnapshotCountsWithItsOverwrittenBlocks) {
+  RecoveryCluster cluster(get_first_seed());
+  ASSERT_OK(create_disk_without_history(cluster));
+  ASSERT_OK(
+      cluster.apply_text_change("create_snapshot { name: 'old' version { name: 'acme/b' } }"));
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(accept_losses(cluster));
+  ASSERT_OK(cluster.apply_text_change("confirm_recovery {}"));
+  ASSERT_OK(cluster.write_blocks("acme/b", 2));
+  cluster.run_for(2min);
+  ASSERT_OK(cluster.collect_garbage());
+  EXPECT_EQ(cluster.read_history_bytes("acme"), 2 * block_size);
+}
+
+TEST(EtcdRecoveryTest, UndeletionAfterTheConfirmationSealsAndClonesTheDisk) {
+  RecoveryCluster cluster(get_first_seed());
+  ASSERT_OK(cluster.create_disk("b"));
+  ASSERT_OK(cluster.write_blocks("b", 2));
+  ASSERT_OK(cluster.apply_text_change("delete_disks { names: 'b' is_forced: true }"));
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(accept_losses(cluster));
+  ASSERT_OK(cluster.apply_text_change("confirm_recovery {}"));
+  ASSERT_OK(cluster.apply_text_change("undelete_disk: 'b'"));
+  const auto client = cluster.connect_to_disk("b");
+  ASSERT_OK(client.status());
+  ASSERT_OK(cluster.write_block(**client, 2));
+  EXPECT_OK(cluster.check_blocks(**client, 3));
+  EXPECT_FALSE(cluster.connect_to_disk("b@3").ok());
+}
+
+TEST(EtcdRecoveryTest, ConfirmationIsRefusedWhileASealedDiskHasNoClone) {
+  RecoveryCluster cluster(get_first_seed());
+  ASSERT_OK(force_stale_recovery(cluster).status());
+  ASSERT_OK(cluster.create_disk("a-recovered"));
+  ASSERT_THAT(cluster.apply_text_change("accept_losses { stream_ids: 0 }").ToString(),
+              testing::HasSubstr("no clone yet"));
+  EXPECT_THAT(cluster.apply_text_change("confirm_recovery {}").ToString(),
+              testing::HasSubstr("no clone yet"));
+  ASSERT_OK(accept_losses(cluster));
+  EXPECT_OK(cluster.apply_text_change("confirm_recovery {}"));
 }
 
 TEST(EtcdRecoveryTest, ForcedRecoverySuspendsCollectionUntilItIsConfirmed) {

@@ -17,7 +17,7 @@ All follow from sealing every disk after a [forced recovery](../../../docs/etcd-
 | A clone's retention falls from 30 days to the project's `--max-retention` of 1 h, which shortens no existing disk's. | The creation fits the settings to the quota. | 2 of 2; the control passes | Fit only the rate limits. |
 | After a failed `accept-loss`, `--confirm` passes although a sealed disk has no clone. The health is `ok` without a warning. | The check ignores pending clones. | 2 of 2; no control | Refuse while a clone is pending. |
 
-The model wrote these fixes as patches, but neither compiled nor tested them.
+The model wrote these fixes as patches, but neither compiled nor tested them. Another model then reviewed and applied them, with an entry for each in [the bugs of the metadata](../../meta/README.md).
 
 ## What held
 

@@ -10,6 +10,7 @@
 #include "disk/catalog/retry.h"
 #include "disk/operations/fold_reserve.h"
 #include "history/history_queries.h"
+#include "history/initial_head.h"
 #include "meta/gc_epoch.h"
 #include "runtime/combinators.h"
 
@@ -48,7 +49,8 @@ struct DiskCreator::Creation {
   VersionedProject project = {};
   meta::KeyValue reservation = {};
   meta::KeyValue last_removal = {};
-  SequenceNumber first_sequence{};
+  // Of a clone that continues the numbering of its source.
+  std::optional<history::HistoryPosition> first_position = {};
 };
 
 Task<Result<DiskRecord>> DiskCreator::create_disk(NewDisk disk, meta::OperationGuard guard) {
@@ -96,11 +98,16 @@ Task<Status> DiskCreator::write_head(Creation& creation, history::Checkpoint che
   context_.clock.report_stamped_disk(DiskId{record.id()}, WallTime());
   const meta::ClusterTime now = context_.get_cluster_time();
   record.set_created_at_ns(now.wall_time.time_since_epoch().count());
-  VARVE_CO_ASSIGN_OR_RETURN(
-      const Hash head_hash,
-      co_await history::create_disk_head(context_.history, std::move(checkpoint), now, writer,
-                                         DiskId{record.is_image() ? record.id() : 0},
-                                         creation.first_sequence));
+  Hash head_hash;
+  if (std::optional<history::HistoryPosition>& start = creation.first_position) {
+    start->timestamp = now.wall_time;
+    head_hash =
+        writer.add_object(history::make_initial_head(std::move(checkpoint), *start).encode());
+  } else {
+    VARVE_CO_ASSIGN_OR_RETURN(head_hash, co_await history::create_disk_head(
+                                             context_.history, std::move(checkpoint), now, writer,
+                                             DiskId{record.is_image() ? record.id() : 0}));
+  }
   record.set_head(serialize_hash(head_hash));
   VARVE_CO_RETURN_IF_ERROR(co_await writer.prepare_publication());
   VARVE_CO_ASSIGN_OR_RETURN(creation.last_removal, co_await context_.meta.get(last_removal_key));
@@ -125,9 +132,14 @@ Task<Result<history::Checkpoint>> DiskCreator::write_initial_checkpoint(
                             co_await server_.resolve_version(origin.value, source->point));
   inherit_from_source(creation.record, origin.value);
   if (disk.sequence_offset != 0) {
-    creation.first_sequence = SequenceNumber{get_value(version.sequence) + disk.sequence_offset};
-    // The history quota then compares no totals of the source's snapshots with those of the clone.
-    creation.record.set_last_restore_sequence(get_value(creation.first_sequence));
+    history::HistoryPosition start;
+    start.sequence = SequenceNumber{get_value(version.sequence) + disk.sequence_offset};
+    // The history quota compares these totals with those of the source's snapshots. The billed
+    // totals begin at zero.
+    start.totals.zeroed_bytes = version.head.totals.zeroed_bytes;
+    start.totals.stored_block_count = version.head.totals.stored_block_count;
+    creation.first_position = start;
+    creation.record.set_last_restore_sequence(origin.value.last_restore_sequence());
   }
   // The staging disk of an import has the image's share of the quota.
   disk.replaces_source |= disk.is_image && origin.value.is_temporary() &&
@@ -160,6 +172,9 @@ Task<Status> DiskCreator::try_create_disk(Creation& creation, bool is_retry) {
     record.set_source_image_id(get_value(restoration->source_image_id));
   } else if (is_staging_name(record.name())) {
     *record.mutable_settings() = creation.disk.settings;
+  } else if (creation.disk.replaces_source && !record.is_image()) {
+    // A lowered max_retention_ns applies to no existing disk, and this one continues such a disk.
+    fit_rate_limits(record, creation.project.value.quota());
   } else {
     fit_settings(record, creation.project.value.quota());
   }
