@@ -193,7 +193,7 @@ Task<Status> GcCoordinator::finish_cycle(CycleRecordWriter& writer) {
   status_.set_phase(GcPhase::idle, context_.runtime.get_monotonic_time());
   report_summary(summary, status_);
   if (has_found_all_objects(record)) {
-    // After a failure, the suspicions last until the next cycle ends.
+    // After a failure, the schedule starts another cycle.
     (co_await store::record_reference_check(context_.meta,
                                             store::TableVersion{summary.table_version()}))
         .IgnoreError();

@@ -120,7 +120,8 @@ Task<Result<std::string_view>> GcScheduler::find_reason(const GcCycleRecord& rec
   const bool keeps_marks = options_.is_automatic && record.last_summary().has_ended_early();
   const UsageList usage = co_await coordinator_.read_usage(epoch, keeps_marks ? GcEpoch{} : epoch);
   VARVE_CO_ASSIGN_OR_RETURN(const auto ledger, co_await store::read_recorded_ledger(context_.meta));
-  if (find_unchecked_losses(ledger, record).any()) co_return "check";
+  if (find_unchecked_losses(ledger, record).any() || has_unrecorded_check(ledger, record))
+    co_return "check";
   if (!options_.is_automatic) {
     const Duration age = get_age(context_, record.last_summary().end_time_ns());
     // Drains and repairs wait for it.

@@ -20,4 +20,14 @@ bool has_found_all_objects(const GcCycleRecord& record) {
          damage.check_error().empty();
 }
 
+bool has_unrecorded_check(const store::RedundancyLedger& ledger, const GcCycleRecord& record) {
+  const auto is_unrecorded = [&](const auto& element) {
+    const store::TableVersion version = element.second.suspect_version;
+    return version > ledger.checked_version &&
+           get_value(version) <= record.last_summary().table_version();
+  };
+  return has_found_all_objects(record) && (std::ranges::any_of(ledger.groups, is_unrecorded) ||
+                                           std::ranges::any_of(ledger.partitions, is_unrecorded));
+}
+
 }  // namespace varve::gc

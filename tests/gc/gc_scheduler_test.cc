@@ -1,4 +1,5 @@
 #include "gc/gc_cluster.h"
+#include "store/placement/redundancy_ledger.h"
 #include "support/status_matchers.h"
 
 namespace varve::gc {
@@ -44,6 +45,31 @@ TEST(GcSchedulerTest, WritesWaitUntilAShortRetentionHasPassed) {
 
 TEST(GcSchedulerTest, WritesDoNotWaitForALongRetention) {
   EXPECT_LT(measure_wait_for_space(72h) / 1s, 20);
+}
+
+// The controller has failed between the end of a cycle and its change of the ledger.
+TEST(GcSchedulerTest, SuspicionEndsAlthoughItsCheckWasNotRecorded) {
+  GcOptions options = GcCluster::get_test_options();
+  options.schedule.is_automatic = false;
+  GcCluster cluster(1, options);
+  cluster.add_full_disk(20);
+  const store::TableVersion version{cluster.run_cycle().value().table_version()};
+  const auto read_ledger = [&] {
+    return store::RedundancyLedger::parse(cluster.get_etcd().get_store().get(store::ledger_key))
+        .value();
+  };
+  store::RedundancyLedger ledger = read_ledger();
+  ledger.checked_version = {};
+  ledger.partitions[0].suspect_version = version;
+  cluster.get_etcd().put(store::ledger_key, ledger.serialize());
+  cluster.run_for(10s);
+  ASSERT_EQ(read_ledger().get_partition(0).suspect_version, version);
+  cluster.start_controller();
+  cluster.run_for(30s);
+  EXPECT_EQ(read_ledger().get_partition(0).suspect_version, store::TableVersion{});
+  const uint64_t epoch = cluster.read_record().last_summary().epoch();
+  cluster.run_for(30s);
+  EXPECT_EQ(cluster.read_record().last_summary().epoch(), epoch);
 }
 
 }  // namespace

@@ -1,13 +1,18 @@
 #include "store/stripe/locator_drop_queue.h"
 
+#include "base/slices.h"
+#include "runtime/combinators.h"
 #include "runtime/cross_thread.h"
 #include "store/index/page_search.h"
+#include "store/protocol/store_protocol.h"
 
 namespace varve::store {
 
 namespace {
 
 constexpr size_t max_key_count = 512 * 1024;
+// The next epoch can begin within seconds.
+constexpr size_t max_concurrent_part_count = 4;
 // In a larger index, the pages of a full queue are too far apart to share reads.
 constexpr uint64_t max_entry_count =
     uint64_t{max_key_count} * entries_per_index_page * max_skipped_page_count;
@@ -41,8 +46,13 @@ Task<> LocatorDropQueue::drop_keys(std::vector<Hash> keys, GcEpoch epoch) {
     std::ranges::sort(keys, {}, get_sort_key);
     return std::move(keys);
   };
-  std::vector<Hash> sorted_keys = co_await run_in_worker(std::move(sort_keys));
-  (co_await store_.drop_unused(std::move(sorted_keys), epoch)).IgnoreError();
+  const std::vector<Hash> sorted_keys = co_await run_in_worker(std::move(sort_keys));
+  const auto parts = split_into_slices(std::span(sorted_keys), max_list_length);
+  const auto drop_part = [&](size_t index) {
+    return store_.drop_unused({parts[index].begin(), parts[index].end()}, epoch);
+  };
+  (co_await for_each_concurrently(parts.size(), max_concurrent_part_count, drop_part))
+      .IgnoreError();
 }
 
 }  // namespace varve::store
