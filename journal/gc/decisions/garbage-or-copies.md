@@ -23,7 +23,7 @@ That added 0.2 to 0.3 to a sample. Lower ratios copy more, so by themselves they
 **Decision.**
 
 - A node frees dropped records at once when they exceed 1% of its bytes and 1 MiB, also between the groups of a compaction. A collector drops its dead stripes before each full batch of copies.
-- Stripes are compacted at a third of garbage instead of half. Under uniformly random overwrites that computes to 0.22 bytes of garbage per live byte instead of 0.39, for two copies per written block instead of one.
+- Stripes are compacted at a third of garbage instead of half, unless the later [budget](garbage-budget.md) raises that. Under uniformly random overwrites that computes to 0.22 bytes of garbage per live byte instead of 0.39, for two copies per written block instead of one.
   Where collection cannot copy that fast, its cycles get longer, and it finds more garbage in each stripe.
 
 | rejected | why |
