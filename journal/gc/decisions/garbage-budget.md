@@ -38,7 +38,7 @@ Copies of 1 MiB/s per node, about 1% of a core, are made regardless, so a cluste
 **It costs 10% more space there,** and up to 20% by the model. The target of 1.15 stored bytes per retained byte is further away under heavy load.
 
 **A second wrong guess.** The first version had no budget once free space was under a sixth of the stored bytes. On 13 machines at 32,000 requests/s, the dead stripes that awaited the cycle filled the nodes, the threshold fell to 0.1,
-and cycles of 38 to 49 s copied ten times as much as before. The budget now always applies, and counts the garbage that is about to be freed as space. With no free space, it frees three quarters of the garbage per cycle.
+and cycles of 38 to 49 s copied 220 to 310 MB per node, against 24 MB in the last one with a budget. The budget now always applies, and counts the garbage that is about to be freed as space. While any node is full, it frees three quarters of the garbage per cycle.
 
 | rejected | why |
 |---|---|

@@ -189,8 +189,11 @@ Task<> StripeCollector::apply_budget(std::span<const GroupIndex> groups) {
     stripes.push_back({static_cast<double>(estimate.byte_count * stripe_count / ids.size()),
                        compute_screened_ratio(estimate.garbage, code, put_expansion)});
   }
+  GarbageBudget budget = *collection_.budget;
+  // The free space of this node does not help a smaller one.
+  if (placement_.has_full_nodes()) budget.free_ratio = 0;
   max_garbage_ratio_ =
-      select_budgeted_garbage_ratio(std::move(stripes), *collection_.budget, max_garbage_ratio_);
+      select_budgeted_garbage_ratio(std::move(stripes), budget, max_garbage_ratio_);
 }
 
 std::vector<StripeCollector::Selection> StripeCollector::take_failed_selections() {
