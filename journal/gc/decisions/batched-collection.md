@@ -32,7 +32,16 @@ None changes what may be dropped. A queued locator has the same conditions as be
 | + the new device scheduler, which is the main gain | 3.3 to 4.3 s |
 | tmpfs, 187 MB/s, with that scheduler: without and with all but the range reads | 1.5 to 2.2 s; 1.5 to 2.3 s |
 
-So **one machine shows no gain** from batching: it has no round trips, and an index of 10 MB.
+So **one machine shows no gain** from batching: it has no round trips, and an index of 10 MB. Thirteen machines do. Both columns are one run at 32,000 requests/s, and the second also has other changes of the fold and the log.
+
+| | with the first budget | with these changes, and a budget also on full nodes |
+|---|---|---|
+| a cycle | 38 to 49 s | 11 to 14 s |
+| ... marking of 12 M references; one node's stripes | 7 to 9 s; 19 to 25 s | 3.3 to 4.5 s; 3.8 to 5.4 s |
+| copied per node and cycle | 220 to 310 MB | 17 to 41 MB |
+| stored | full, at 70 to 77 GB | level at 67 GB |
+
+At 42,000 requests/s the processors are saturated, and two cycles took 90 and 69 s, with 16 to 17 s of marking.
 
 **A failure.** Deriving the size of a task from the marks, with at least four tasks per worker, failed `GcRestartTest`, whose tasks take seconds. The least size is a constant again.
 
