@@ -13,7 +13,7 @@ namespace {
 constexpr size_t max_lookup_hash_count = 4096;
 constexpr Duration lookup_timeout = 5s;
 
-// Asks the owners of each hash in order, until one reports a match.
+// Asks the first owner of each hash, and then the others unless that reports a match.
 Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::PartitionTable& table,
                                      rpc::Method method, GcEpoch epoch, std::vector<Hash> hashes,
                                      Status* error = nullptr) {
@@ -29,16 +29,18 @@ Task<std::vector<bool>> find_matches(meta::NodeContext context, const store::Par
           address, method, std::move(lookup), lookup_timeout);
       if (!response.ok() || response->is_match_size() != std::ssize(slice)) co_return;
       for (int position = 0; position < response->is_match_size(); ++position) {
-        is_match[slice[position]] = response->is_match(position);
+        if (response->is_match(position)) is_match[slice[position]] = true;
         has_response[slice[position]] = true;
       }
     }
   };
-  for (size_t slot_index = 0; slot_index < store::copy_count; ++slot_index) {
+  for (const bool is_first_round : {true, false}) {
     std::map<NodeId, std::vector<size_t>> indexes_by_owner;
     for (size_t index = 0; index < hashes.size(); ++index) {
       if (is_match[index]) continue;
-      indexes_by_owner[table.get_entry(hashes[index]).owners[slot_index]].push_back(index);
+      const std::span<const NodeId> owners = table.get_entry(hashes[index]).owners;
+      for (const NodeId id : is_first_round ? owners.first(1) : owners.subspan(1))
+        indexes_by_owner[id].push_back(index);
     }
     TaskGroup requests;
     for (auto& [id, indexes] : indexes_by_owner) {

@@ -15,8 +15,8 @@ namespace {
 
 // An estimate sends requests to nearly every node, however few stripes it covers.
 constexpr size_t stripes_per_estimate = 64;
-// An estimate takes six round trips in series.
-constexpr size_t max_concurrent_estimate_count = 4;
+// An estimate takes five round trips in series. A screening reads a quarter of the manifests.
+constexpr size_t max_concurrent_estimate_count = 4, max_concurrent_screening_count = 16;
 // The sample of a budget. Its garbage is within about a tenth of that of all stripes.
 constexpr size_t max_budget_stripe_count = 1024;
 constexpr size_t max_concurrent_listing_count = 8;
@@ -182,11 +182,12 @@ Task<> StripeCollector::apply_budget(std::span<const GroupIndex> groups) {
   const std::vector<Estimate> estimates =
       co_await estimate_stripes(*table, sample, ids, Precision::screening);
   const double put_expansion = estimate_put_expansion(placement_, peers_);
+  const double weight = static_cast<double>(stripe_count) / std::max<double>(ids.size(), 1);
   std::vector<StripeGarbage> stripes;
   for (const Estimate& estimate : estimates) {
     screenings_.emplace(estimate.id, estimate);
     const StripeCode code = table->groups[estimate.id.group_index].code;
-    stripes.push_back({static_cast<double>(estimate.byte_count * stripe_count / ids.size()),
+    stripes.push_back({static_cast<double>(estimate.byte_count) * weight,
                        compute_screened_ratio(estimate.garbage, code, put_expansion)});
   }
   GarbageBudget budget = *collection_.budget;
@@ -348,8 +349,9 @@ Task<std::vector<StripeCollector::Estimate>> StripeCollector::estimate_stripes(
     }
     co_return Status();
   };
-  (co_await for_each_concurrently(slices.size(), max_concurrent_estimate_count, estimate_slice))
-      .IgnoreError();
+  const size_t concurrency =
+      precision == Precision::full ? max_concurrent_estimate_count : max_concurrent_screening_count;
+  (co_await for_each_concurrently(slices.size(), concurrency, estimate_slice)).IgnoreError();
   if (precision == Precision::full) sampled_stripe_count_ += estimates.size();
   std::ranges::sort(estimates, {}, &Estimate::id);
   co_return estimates;

@@ -13,7 +13,7 @@ namespace varve::store {
 namespace {
 
 // A stripe takes at least three round trips in series, and a batch seven.
-constexpr size_t max_worker_count = 32;
+constexpr size_t max_worker_count = 64;
 // Of the manifests and survivors of the victims that are in no batch yet.
 constexpr uint64_t max_victim_memory_bytes = 32 * mebibyte, memory_bytes_per_block = 128;
 constexpr size_t max_concurrent_verdict_count = 8;
