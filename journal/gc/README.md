@@ -9,9 +9,11 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [Fewer reads, messages and pauses per cycle](decisions/batched-collection.md) | 2027-01-10 | current |
 | [Screening stripes, and turning copies into stripes](decisions/cheaper-collection.md) | 2027-01-10 | current |
 | [When a collection cycle starts](decisions/collection-schedule.md) | 2027-01-08 | current |
 | [Erasing purged data](decisions/erasure.md) | 2027-01-10 | current |
+| [A budget of garbage for the whole store](decisions/garbage-budget.md) | 2027-01-10 | current |
 | [Garbage collection](decisions/garbage-collection.md) | 2027-01-08 | current |
 | [Less garbage, or fewer copies](decisions/garbage-or-copies.md) | 2027-01-10 | current |
 | [Resumable collection](decisions/resumable-collection.md) | 2027-01-08 | current |
@@ -27,6 +29,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [An erasure keeps the expired blocks that a disk's layers shadow](bugs/erasure-keeps-shadowed-blocks.md) | 2027-01-10 | open |
+| [After the loss of two nodes, a sweep did not end for minutes](bugs/locator-check-relists-groups.md) | 2027-01-10 | open |
 | [The compaction of stripes could take all reserves before any node was full](bugs/batches-exceed-free-space.md) | 2027-01-10 | fixed |
 | [Collection without a member filled the cluster with copies of duplicates](bugs/collection-copies-duplicates.md) | 2027-01-09 | fixed |
 | [Frequent faults can fill a cluster with garbage](bugs/collection-needs-every-member.md) | 2027-01-09 | fixed |
@@ -44,4 +47,5 @@ Generated by `scripts/index-journal`.
 | [A device that stalled during its sweep stopped all collection](bugs/stalled-device-stops-collection.md) | 2027-01-09 | fixed |
 | [Restarts kept a cycle on its old marks for minutes](bugs/stripes-keep-old-marks.md) | 2027-01-10 | fixed |
 | [Two tests of collection passed only by their seeds](bugs/tests-that-depended-on-their-seeds.md) | 2027-01-10 | fixed |
+| [The health stayed `degraded` after a check had found every object](bugs/unrecorded-check.md) | 2027-01-10 | fixed |
 | [A missing table of heads that no disk needed suspended collection](bugs/unused-table-stops-collection.md) | 2027-01-09 | fixed |

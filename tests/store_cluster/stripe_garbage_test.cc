@@ -183,6 +183,28 @@ TEST(LocatorDropQueueTest, DropsNothingInALaterEpoch) {
   EXPECT_EQ(cluster.count_old_locators(), copy_count);
 }
 
+// Each check lists the groups again. While a holder is down, each also counts as inconclusive.
+TEST(LocatorScrubberTest, ChecksManyLocatorsTogether) {
+  StripeCluster cluster;
+  const StoreCluster::Objects blocks = cluster.create_objects(1);
+  ASSERT_OK(cluster.put(blocks));
+  const FragmentRange locator = cluster.get_locator(blocks[0]);
+  const std::vector<NodeId> members = cluster.get_members(blocks[0]);
+  SimulatedNode& node = cluster.get_store_node(members[(locator.fragment_id.index + 1) % 5]);
+  cluster.get_store_host(members[locator.fragment_id.index]).kill();
+  StoreCluster::Objects records;
+  for (uint64_t index = 0; index < 140'000; ++index)
+    records.push_back(
+        create_record(encode_locator_key(compute_hash(get_object_bytes(index)), locator)));
+  ASSERT_OK(cluster.run(
+      node.call(cluster.find_store(node.get_id())->put(records, ObjectClass::block, {}))));
+  LocatorScrubber& scrubber =
+      cluster.find_store_role(node.get_id())->get_stripe_node().locator_scrubber;
+  const uint64_t initial_count = scrubber.get_inconclusive_check_count();
+  ASSERT_OK(cluster.run(node.call(scrubber.scrub_locators())));
+  EXPECT_EQ(scrubber.get_inconclusive_check_count(), initial_count + 1);
+}
+
 // Returns the simulated time of a read of every period-th block of a large fragment.
 Duration measure_survivor_read(size_t period, bool is_holder_empty) {
   StripeCluster cluster;

@@ -1,7 +1,6 @@
 # The health stayed `degraded` after a check had found every object
 
-Date: 2027-01-10. Commit: 4ead6564
-12bf626a. Status: fixed.
+Date: 2027-01-10. Commit: 4ead6564. Status: fixed.
 
 **Found** by a model, in one of 220 seeds of `varve_simulate --stripes`: "objects of 4096 partitions may be lost, and await a check of references", and no cycle began.
 

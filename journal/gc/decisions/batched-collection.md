@@ -1,7 +1,6 @@
 # Fewer reads, messages and pauses per cycle
 
-Date: 2027-01-10. Commit: 4ead6564
-12bf626a. Status: current.
+Date: 2027-01-10. Commit: 4ead6564. Status: current.
 
 **Problem.** With the [budget](garbage-budget.md), 13 machines at 32,000 requests/s still took 38 to 49 s per cycle, and their devices filled with garbage. To copy 5 MB/s, a node made 8,800 more device reads and 40 more etcd requests per second.
 After each sweep it also rewrote packs at 30 MB/s. The garbage of a cycle is proportional to its duration, so time is space here.
@@ -10,7 +9,7 @@ After each sweep it also rewrote packs at 30 MB/s. The garbage of a cycle is pro
 |---|---|
 | A whole fragment was read for a few survivors. | Ranges are read, and verified by the blocks' hashes. After a mismatch the whole fragment is read, so that its holder finds the damage. |
 | Each old locator cost an index page on three owners: about 6,000 reads per second and node. | An owner with a large index queues up to 512 K keys, and drops them in order. Look-ups within four pages of each other share a read. |
-| Each victim asked every node for marks in three rounds. Eight were in flight. | Look-ups that arrive during one are combined. 32 victims are in flight, within 32 MiB. |
+| Each victim asked every node for marks in three rounds. Eight were in flight. | Look-ups that arrive during one are combined, and take two rounds. 64 victims are in flight, within 32 MiB. |
 | Each batch of 4,096 survivors had two verdicts per drop list, each 2 commits and 11 reads of etcd. | While space is plentiful, a verdict waits for 256 stripes or a quarter of the headroom. |
 | Marking took 7 s for 10 M references, in 32 serial tasks per node with about three walks each. | Tasks have 64 K marks or more, and 32 walks run at once, with the former bound on their memory. |
 | History was expired for the estimate, and again for the cycle. | Once. |
@@ -42,6 +41,7 @@ So **one machine shows no gain** from batching: it has no round trips, and an in
 | stored | full, at 70 to 77 GB | level at 67 GB |
 
 At 42,000 requests/s the processors are saturated, and two cycles took 90 and 69 s, with 16 to 17 s of marking.
+Those runs had three rounds, 32 victims, and a quarter of the concurrent screenings. The present values were not measured.
 
 **A failure.** Deriving the size of a task from the marks, with at least four tasks per worker, failed `GcRestartTest`, whose tasks take seconds. The least size is a constant again.
 

@@ -1,7 +1,6 @@
 # A budget of garbage for the whole store
 
-Date: 2027-01-10. Commit: 4ead6564
-12bf626a. Status: current.
+Date: 2027-01-10. Commit: 4ead6564. Status: current.
 
 **Problem.** Thirteen machines sustained a third of the rate that they reached between cycles. [Every stripe with a third of garbage](garbage-or-copies.md) was copied, 1.5 blocks per written one, although most survivors died within seconds.
 That threshold bounds the garbage against the disks' *current* data. History has no garbage until it expires, so a store that is mostly history copied a lot to keep far less garbage than was allowed.

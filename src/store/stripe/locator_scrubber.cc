@@ -10,7 +10,9 @@ namespace varve::store {
 
 namespace {
 
-constexpr size_t keys_per_check = 64 * 1024;
+// Keys are in hash order, so each check can list every group on every node, however few it has.
+// A sweep checks as many duplicates at once.
+constexpr size_t keys_per_check = 1024 * 1024;
 constexpr size_t max_concurrent_group_count = 16;
 constexpr size_t max_sampled_keys_per_partition = 16;
 
