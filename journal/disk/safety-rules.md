@@ -54,6 +54,8 @@ The linked entry says what happens without the rule. A row without a rule contin
 | A disk does not wait for its fair share after a large write. | `disk.overdue_writes_pass` | `disk`: `DiskDoesNotStallAfterALargeWrite` | [overdue-writes](decisions/overdue-writes.md) |
 | The reserve does not fill the log's queue. | `disk.reserve_keeps_in_flight_bound` | `disk`: `QuietDiskWaitsOnlyForTheBoundOnBytesInFlight` | [overdue-writes](decisions/overdue-writes.md) |
 | Writes slow down before the bound on unfolded data. | `disk.writes_are_paced` | `disk`: `BusyDisksContinueThroughAPauseOfTheFold` | [pacing-writes](decisions/pacing-writes.md) |
+| Writes slow down before the store is full of garbage. | `disk.writes_are_paced_by_free_space` | `sim`: `NoWriteWaitsASecondForCollection` | [writes-stop-on-a-nearly-full-cluster](bugs/writes-stop-on-a-nearly-full-cluster.md) |
+| A quiet disk continues while other writes wait for collection. | `disk.quiet_disk_passes_wait_for_space` | `disk`: `QuietDiskContinuesWhileBusyOnesWaitForSpace` | [writes-stop-on-a-nearly-full-cluster](bugs/writes-stop-on-a-nearly-full-cluster.md) |
 | Recovered entries do not stop a successor's writes. | `disk.takeover_leaves_backlog_space` | `disk`: `TakeoverAtTheBoundStallsNoDiskAndKeepsTheBound` | [pacing-writes](decisions/pacing-writes.md) |
 | A fold takes the stream's own entries beside recovered ones. | `disk.fold_shares_with_recovered_entries` | `disk`: `WritesKeepAShareOfTheFoldAfterATakeover` | [pacing-writes](decisions/pacing-writes.md) |
 | A slow fold is short, so that putting its blocks again stops no writes. | `disk.slow_fold_shortens_cut` | `disk`: `BusyDisksContinueWhileAFoldPutsItsBlocksAgain` | [short-folds-and-spread-backlogs](decisions/short-folds-and-spread-backlogs.md) |

@@ -8,7 +8,7 @@ Date: 2027-01-10. Commit: c9a4ca6. Status: fixed.
 
 **Cause.** Admission required only that some backlog space was free, so each thread could exceed its share of the store's headroom by one write.
 
-**Fix.** A write gets `ENOSPC` if it exceeds the headroom per node. One that exceeds only its thread's share reserves its size from half of the node's headroom, or is the node's only such write, until it is folded.
+**Fix.** A write gets `ENOSPC` if it exceeds the headroom per node. One that exceeds only its thread's share reserves its size from half of the node's headroom ([now](../decisions/fold-throughput.md) from the part that backlogs leave), or is the node's only such write, until it is folded.
 
 A model testing the first version showed that it gave `ENOSPC` on a nearly empty cluster for a second after a restart, if a full or draining node was among the first three samples. Such a write now waits for up to 10 s, which covers a whole set of samples, before it is refused.
 
