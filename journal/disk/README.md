@@ -15,6 +15,7 @@ Generated by `scripts/index-journal`.
 | [A window for busy readers](decisions/fair-reads.md) | 2027-01-10 | current |
 | [Order the writes of a VM's disks with floors, and select states with cuts](decisions/floors-and-cuts.md) | 2027-01-10 | current |
 | [A fold always frees the log](decisions/fold-frees-the-log.md) | 2027-01-10 | current |
+| [What limited the fold's rate](decisions/fold-throughput.md) | 2027-01-10 | current |
 | [What a byte costs after the log, and hashing it before](decisions/hashing-logged-writes.md) | 2027-01-10 | current |
 | [Large reads without read-ahead into the cache](decisions/large-reads-without-read-ahead.md) | 2027-01-10 | current |
 | [Large writes](decisions/large-writes.md) | 2027-01-08 | current |
@@ -122,3 +123,4 @@ Generated by `scripts/index-journal`.
 | [One disk's unreadable large write stopped its whole stream](bugs/unreadable-large-write-stopped-its-stream.md) | 2027-01-10 | fixed |
 | [A withdrawn pin returned](bugs/withdrawn-pin-returns.md) | 2027-01-09 | fixed |
 | [A withdrawn write delayed the next write of its disk](bugs/withdrawn-writes-are-charged.md) | 2027-01-09 | fixed |
+| [Writes stopped on a small, nearly full cluster](bugs/writes-stop-on-a-nearly-full-cluster.md) | 2027-01-10 | fixed |
