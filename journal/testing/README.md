@@ -24,6 +24,7 @@ Generated by `scripts/index-journal`.
 | [Checks of 8f637b3](measurements/checks-of-8f637b3.md) | 2027-01-10 | recorded |
 | [Three failures of the fault run with stripes](measurements/fault-runs-with-stripes.md) | 2027-01-09 | recorded |
 | [Faults on real machines](measurements/faults-on-real-machines.md) | 2027-01-08 | recorded |
+| [Independent check of the write path, the fold and collection after the speed work](measurements/independent-check-after-the-speed-work.md) | 2027-01-10 | recorded |
 | [Independent check of cafd775](measurements/independent-check-of-cafd775.md) | 2027-01-10 | recorded |
 | [Independent check of devices, compression, vhost-user, a full cluster and the upgrade](measurements/independent-check-of-devices-and-full-clusters.md) | 2027-01-10 | recorded |
 | [Independent check of payload stripes, read confirmation and etcd's recovery](measurements/independent-check-of-stripes-and-recovery.md) | 2027-01-10 | recorded |
