@@ -11,6 +11,8 @@ Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64
   queue_.raise_virtual_time(priority, virtual_time_);
   // Another class may be waiting because this one was earlier until now.
   has_changed_.notify_all();
+  // Repair's duration is time at risk of a loss, so it keeps a whole step in the smallest window.
+  if (priority == Priority::repair) byte_count /= options_.step_size / get_min_window();
   // Reads that do not yield are still bounded in number, or a client's would queue behind them all.
   const uint64_t cost = std::max(is_contended(priority) ? byte_count : 0, window_ / max_read_count);
   while (true) {

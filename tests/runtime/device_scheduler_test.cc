@@ -60,12 +60,11 @@ TEST_F(DeviceSchedulerTest, GuaranteesEachClassItsShareWhateverItsReadsAndTasks)
   for (size_t index = 1; index < priority_count; ++index)
     spawn_readers(static_cast<Priority>(index), (index + 2) * 16 * kibibyte, 16 * index);
   measure_shares();
-  const double total_weight =
-      std::accumulate(priority_weights.begin() + 1, priority_weights.end(), 0);
-  for (size_t index = 1; index < priority_count; ++index) {
-    EXPECT_NEAR(get_share(static_cast<Priority>(index)), priority_weights[index] / total_weight,
-                0.005);
-  }
+  std::array weights = priority_weights;
+  weights[static_cast<size_t>(Priority::repair)] *= 2;
+  const double total_weight = std::accumulate(weights.begin() + 1, weights.end(), 0);
+  for (size_t index = 1; index < priority_count; ++index)
+    EXPECT_NEAR(get_share(static_cast<Priority>(index)), weights[index] / total_weight, 0.005);
 }
 
 TEST_F(DeviceSchedulerTest, UsesAllOfAnIdleDeviceWithAShortQueue) {
@@ -100,12 +99,23 @@ TEST_F(DeviceSchedulerTest, YieldsToClientsThatFillTheQueueButDoesNotStarve) {
   EXPECT_NEAR(get_share(Priority::compaction), 32.0 / 60, 0.01);
 }
 
+TEST_F(DeviceSchedulerTest, RepairKeepsAWholeStepInFlightBesideClientsThatFillTheQueue) {
+  spawn_readers(Priority::client, 64 * kibibyte, 24);
+  spawn_readers(Priority::repair, 64 * kibibyte);
+  measure_shares();
+  EXPECT_NEAR(get_share(Priority::repair), 8.0 / 32, 0.01);
+  spawn_readers(Priority::compaction, 64 * kibibyte);
+  measure_shares();
+  EXPECT_GT(get_share(Priority::repair), 0.14);
+  EXPECT_NEAR(get_share(Priority::repair) / get_share(Priority::compaction), 3, 0.1);
+}
+
 TEST_F(DeviceSchedulerTest, BoundsTheNumberOfSmallReads) {
   latency_ = 1ms;
   bytes_per_second_ = 100'000'000'000;
   spawn_readers(Priority::marking, 4 * kibibyte);
   measure_shares();
-  EXPECT_NEAR(read_bytes_[Priority::marking] / (4 * kibibyte) / 2000.0,
+  EXPECT_NEAR(read_bytes_[Priority::marking] / 2000.0 / (4 * kibibyte),
               DeviceScheduler::max_read_count, 0.5);
 }
 
@@ -130,6 +140,13 @@ TEST_F(DeviceSchedulerTest, UrgentCompactionAloneStopsYielding) {
   device_.set_compaction_urgency(false);
   measure_shares();
   EXPECT_NEAR(get_share(Priority::compaction), 4.0 / 16 * 20 / 30, 0.01);
+}
+
+TEST_F(DeviceSchedulerTest, AStallCausesNoPauseOfItsClass) {
+  tasks_.spawn(run_reads(Priority::scrub, step_size, 4500ms));
+  spawn_readers(Priority::fold, 64 * kibibyte);
+  simulator_.run_for(9100ms);
+  EXPECT_EQ(read_bytes_[Priority::scrub], 2 * step_size);
 }
 
 TEST_F(DeviceSchedulerTest, AStalledReadBlocksOthersOnlyBriefly) {

@@ -7,6 +7,8 @@ priority had four encodings. Nothing had a guaranteed share. A neighbour's unali
 
 ## The schedulers
 
+The device's part is superseded by [a window of reads](work-conserving-device.md).
+
 | option for the device | |
 |---|---|
 | kernel I/O priorities | [rejected earlier](../../store/decisions/store-put-path.md): reads starve the idle class |

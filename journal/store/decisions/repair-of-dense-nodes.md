@@ -22,7 +22,7 @@ Stripes that lack two fragments are still repaired at full speed.
 **Evidence.** Only models: in `RepairPacerTest`, a repair without effect on the latency takes 4.0 h, and one whose latency reaches the limit at 1 GB/s settles above 0.8 GB/s, at a mean ratio of at most 1.25.
 Neither the rate nor the p99 was measured on real processes, since the machine had a load average above 100.
 
-**Still open.** The device scheduler takes one background step at a time and guarantees repair 300 MB/s, so a node probably cannot reach 1.76 GB/s yet. The repair of locators has no pacer, and a node without the server role has no latency to follow.
+**Still open.** Whether a node reaches 1.76 GB/s with [the device's window](../../runtime/decisions/work-conserving-device.md) is unmeasured. The repair of locators has no pacer, and a node without the server role has no latency to follow.
 
 ## A node that returns empty
 

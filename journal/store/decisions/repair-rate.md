@@ -16,7 +16,7 @@ with one partition each they would have sent everything twice. The target is 75 
   then partitions with one copy, with two, and rebalancing.
 - **Passes.** A large partition has six ranges, and each owner takes them in three passes, in an order that depends on its slot.
   Whichever owner is new, the other two send half each, and then only probe the rest.
-- **Rate.** Repair's share of the device's time, 23%, rises up to 71% while its reads and writes are below 300 MB/s.
+- **Rate.** Repair's share of the device's time, 23%, rises up to 71% while its reads and writes are below 300 MB/s. That is [superseded](../../runtime/decisions/work-conserving-device.md): it no longer pauses.
 - **Estimates.** Bytes left are the unchecked part of each range, weighted by its pass. The time is the slowest node's.
 
 ## Measurements
