@@ -9,6 +9,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [The load generator](decisions/load-generator.md) | 2027-01-08 | current |
+| [The sustained rate on one machine](decisions/sustained-rate-on-one-machine.md) | 2027-01-10 | current |
 
 ## Measurements
 

@@ -15,6 +15,7 @@ Generated by `scripts/index-journal`.
 | [One scheduler, one admission controller](decisions/scheduler-and-admission.md) | 2027-01-08 | current |
 | [Threads, cancellation and the compiler](decisions/threads-and-cancellation.md) | 2027-01-08 | current |
 | [TLS records without OpenSSL's copies](decisions/tls-records.md) | 2027-01-10 | current |
+| [A device that is never left idle](decisions/work-conserving-device.md) | 2027-01-10 | current |
 | [Sends by reference and non-temporal copies](decisions/zero-copy-sends.md) | 2027-01-08 | current |
 
 ## Measurements

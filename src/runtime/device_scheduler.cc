@@ -4,6 +4,10 @@
 
 namespace varve {
 
+// If no read has begun for this long, one may exceed the window. Should it end first, the earlier
+// ones have stalled, whereas a device that is only slow ends them in order.
+constexpr Duration probe_delay = 25ms;
+
 Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64_t byte_count) {
   if (priority == Priority::client) co_return Permit();
   const absl::Cleanup wake_other_classes = [this] { has_changed_.notify_all(); };
@@ -17,10 +21,16 @@ Task<DeviceScheduler::Permit> DeviceScheduler::acquire(Priority priority, uint64
   const uint64_t cost = std::max(is_contended(priority) ? byte_count : 0, window_ / max_read_count);
   while (true) {
     const MonotonicTime stall_time = release_stalled_reads();
-    const bool has_space =
-        in_flight_cost_ == 0 || in_flight_cost_ + cost <= window_ * device_count_;
-    if (has_space && queue_.is_next(priority)) break;
-    co_await has_changed_.wait_until(stall_time);
+    const uint64_t window = window_ * device_count_;
+    MonotonicTime start_time = MonotonicTime::max();
+    if (in_flight_cost_ == 0 || in_flight_cost_ + cost <= window) {
+      start_time = MonotonicTime::min();
+    } else if (in_flight_cost_ - reads_.back().cost < window) {
+      start_time = reads_.back().start_time + probe_delay;
+    }
+    if (!queue_.is_next(priority)) start_time = MonotonicTime::max();
+    if (start_time <= loop_.get_monotonic_time()) break;
+    co_await has_changed_.wait_until(std::min(start_time, stall_time));
   }
   virtual_time_ = queue_.get_virtual_time(priority);
   queue_.charge_duration(priority, Duration(cost));
@@ -43,6 +53,10 @@ void DeviceScheduler::finish_read(std::list<Read>::iterator read) {
   const bool is_late = loop_.get_monotonic_time() - read->start_time > target_latency;
   window_ =
       std::clamp(is_late ? window_ - change : window_ + change, get_min_window(), get_max_window());
+  for (Read& earlier_read : reads_) {
+    if (earlier_read.start_time + probe_delay > read->start_time) break;
+    in_flight_cost_ -= std::exchange(earlier_read.cost, 0);
+  }
   in_flight_cost_ -= read->cost;
   reads_.erase(read);
   has_changed_.notify_all();

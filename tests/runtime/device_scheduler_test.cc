@@ -152,8 +152,17 @@ TEST_F(DeviceSchedulerTest, AStallCausesNoPauseOfItsClass) {
 TEST_F(DeviceSchedulerTest, AStalledReadBlocksOthersOnlyBriefly) {
   tasks_.spawn(run_reads(Priority::scrub, 4 * step_size, 1h));
   spawn_readers(Priority::fold, 64 * kibibyte);
-  simulator_.run_for(DeviceScheduler::stall_timeout + 2s);
+  simulator_.run_for(26ms);
+  EXPECT_GT(read_bytes_[Priority::fold], 0);
+  simulator_.run_for(2s);
   EXPECT_GT(get_share(Priority::fold), 0.99);
+}
+
+TEST_F(DeviceSchedulerTest, SlowReadsDoNotPassForStalledOnes) {
+  bytes_per_second_ = 2'000'000;
+  spawn_readers(Priority::compaction, 64 * kibibyte);
+  measure_shares();
+  EXPECT_LE(max_queue_delay_, get_transfer_duration(step_size / 2 + 64 * kibibyte));
 }
 
 // A read of a deleted pack ends without suspending, so its notification precedes the first run of

@@ -52,6 +52,7 @@ and 1 MiB writes during copying took 168 instead of 178 ms, which is within the 
 
 - **Urgent compaction bypassed the window.** A node is nearly full from about 55%, so on the rented machines it nearly always did. Thousands of small reads then queued ahead of clients' for the
   device's slots, and quiet disks' reads had a p99 of 500 to 800 ms instead of 100. Such reads are now bounded in number. The cause was found by reading, and a test shows it; the benchmark does not (83 ms before and after). The next rental, which had other changes too, gave 90 ms.
+- A stalled read first kept its part of the window for 250 ms, where a step had for 25. With 25 ms, a slow device's queue would have no bound. So after 25 ms one more read begins, and if that ends first, the earlier ones leave the window.
 - With a gain of a half per window, the window oscillated, and left 1.4% of a device with 2 ms of latency unused. The gain is a quarter.
 - The first passing commits starved all others, because a finished one no longer showed that the next had been passed. The passed commit now records that.
 
