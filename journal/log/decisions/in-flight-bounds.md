@@ -11,6 +11,10 @@ In `bench/sustained_rate --rate 8000 --flush-ms 3`, the hot disks queued for sec
 | A multiple of the lowest latency | On busy machines the lowest latency is a small part of the mean, whatever is in flight. |
 | **Scale the bound by the smoothed latency** | It is unchanged up to 6 ms, and three times as large from 18 ms on. |
 
-**Cost.** The writer cannot tell its own queue from other delays. So on a log that is slower than about 170 MiB/s, one deep queue raises the latency until its bound has tripled. The stream's bound still limits what its neighbours wait for.
+A stream's 4 MiB scale too, or one hot disk would take most of them, and so does the threshold from which it counts as congested. The writer still sends at most 4 MiB at once, counted after compression.
+**That increase fades until 48 ms.** Without this, `OverdueWritesLeaveAShareToTheOthers` failed with half of its seeds, because bytes in flight are not queued fairly. Two thirds of [the measured window](../../disk/decisions/windows-from-measured-delay.md) as the limit still failed 4 of 21.
+So it does not help 13 machines at 41,000 requests/s, where a stream had 68 MB/s and a write spent 51 ms in the server. Their server threads were running or runnable for 85% of the time. The stream's increase was tested only in the simulator.
 
-**Test.** `LatencyOfAnUnsaturatedLogDoesNotLimitADiskToOneMebibyteInFlight`.
+**Cost.** The writer cannot tell its own queue from other delays. So on a log that is slower than about 170 MiB/s, one deep queue raises the latency until its bound has tripled. Many such queues raise a stream's latency too: by computation from 16 to 28 ms, on a log of 250 MiB/s.
+
+**Tests.** `LatencyOfAnUnsaturatedLogDoesNotLimitADiskToOneMebibyteInFlight`, `LatencyOfAnUnsaturatedLogRaisesTheBoundOfItsStream`.

@@ -119,8 +119,14 @@ Task<> AdmissionController::admit_write(OwnedDisk& disk, uint64_t payload_size) 
   co_await reserve_headroom(disk, payload_size);
 }
 
+// Bytes in flight have left the fair queue, so the increase ends at the latency of a saturated log.
 uint64_t AdmissionController::get_in_flight_bound() const {
-  return std::min(log_window_.get_size(), context_.options.max_in_flight_bytes);
+  constexpr Duration saturated_latency = 48ms;
+  const uint64_t max_bytes = context_.options.max_in_flight_bytes;
+  const Duration latency =
+      std::clamp<Duration>(writer_.get_smoothed_latency(), 1ms, saturated_latency);
+  return std::min<uint64_t>({log_window_.get_size(), scale_by_log_latency(max_bytes),
+                             max_bytes * saturated_latency / latency});
 }
 
 bool AdmissionController::has_disk_capacity(const DiskAdmission& disk) const {
@@ -195,8 +201,8 @@ bool AdmissionController::try_use_reserve(DiskAdmission& disk, uint64_t cost) {
   // per disk adds little to that, and would otherwise wait for a large one of every other disk.
   const bool is_lone_small_write =
       disk.in_flight_bytes == 0 && cost <= compute_write_cost(2 * block_size);
-  const uint64_t max_bytes =
-      is_lone_small_write ? context_.options.max_in_flight_bytes : get_in_flight_bound();
+  const uint64_t max_bytes = std::max(
+      get_in_flight_bound(), is_lone_small_write ? context_.options.max_in_flight_bytes : 0);
   if (backlog_.get_in_flight_bytes() >= 2 * max_bytes &&
       is_rule_enforced("disk.reserve_keeps_in_flight_bound")) {
     return false;
@@ -394,7 +400,8 @@ bool AdmissionController::has_backlog_capacity() const {
 
 bool AdmissionController::is_congested() const {
   return backlog_.get_in_flight_bytes() >
-             std::min(get_in_flight_bound(), context_.options.max_in_flight_bytes / 2) ||
+             std::min(get_in_flight_bound(),
+                      scale_by_log_latency(context_.options.max_in_flight_bytes / 2)) ||
          has_paced_writes();
 }
 

@@ -121,6 +121,14 @@ TEST(SaturatedDeviceTest, LatencyOfAnUnsaturatedLogDoesNotLimitADiskToOneMebibyt
   EXPECT_GT(hot.written_bytes, 75 * mebibyte);
 }
 
+TEST(SaturatedDeviceTest, LatencyOfAnUnsaturatedLogRaisesTheBoundOfItsStream) {
+  SaturatedCluster cluster(/*max_in_flight_bytes=*/mebibyte);
+  const LoadResult& hot = cluster.add_disks(2, {.write_size = 128 * kibibyte, .queue_depth = 32});
+  cluster.get_network().get_options().latency = {10ms, 10ms};
+  ASSERT_OK(cluster.run_load(1s, 100 * gibibyte));
+  EXPECT_GT(hot.written_bytes, 75 * mebibyte);
+}
+
 TEST(SaturatedDeviceTest, NoDiskMovesWhileMostLogDevicesAreSaturated) {
   SaturatedCluster cluster(DiskServerOptions().max_in_flight_bytes);
   ASSERT_OK(cluster.create_disk("movable"));
