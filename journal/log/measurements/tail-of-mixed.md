@@ -35,3 +35,17 @@ Four frames were no better than two. **Rejected:** a later frame would no longer
 On 13 rented machines, the log committed for 63% of the time. The variant paused for up to 2.8 ms after a commit, until commits took 35% of the time, unless a batch was synchronous.
 With `mixed` at 10,000 requests/s, commits fell from 0.20 to 0.14 per request, the p50 rose from 5.9 to 7.7 ms, and the server threads took 234 µs instead of 235. **Rejected.**
 By computation it would save 2% of those machines' CPU time, most of it in the kernel.
+
+## Against de1f7e8
+
+`mixed` with 500 disks, 2 GiB of filled data and caches of 32 MiB, on the same eight cores and shared disk. The builds alternated. The first two runs lasted 15 s, and the others, of a later commit, 20 s.
+
+| | with pairs and logged large writes | de1f7e8 |
+|---|---|---|
+| requests per CPU second | 1,670, 1,812; 1,657, 1,757, 1,682 | 1,237, 1,254; 1,219, 1,257, 1,263 |
+| write p50, ms | 2.21, 1.87; 2.46, 1.78, 2.14 | 1.81, 1.98; 2.43, 3.04, 2.14 |
+| write p99, ms | 15.2, 18.4; 25.9, 7.2, 10.2 | 11.5, 15.6; 15.5, 19.2, 15.6 |
+| write p99.9, ms | **110, 105;** 53, 13, 16 | 23, 65; 32, 48, 55 |
+| device bytes per client byte | 2.79, 2.79; 2.76, 2.73, 2.51 | 2.90, 2.85; 2.72, 2.78, 2.73 |
+
+The medians of the p50 and the p99 are equal within the noise. The two p99.9 above 100 ms were not traced. **A p99 of 5 ms is missed.**
