@@ -21,11 +21,14 @@ Every run had kills, pauses, partitions and rollbacks of nodes, and a retention 
 | 3 | 5 nodes of 220 MiB, often full; scheduled cycles | 132822659 | 185 | 37 | 26,080 | 13,061 | 82 | 59 | 6 | 17 | 1,070 | 0 |
 | 4 | 8 nodes in 4 domains; scheduled cycles; also bit rot, wipes, drains and outages beyond `lost_after` | 3695807584 | 210 | 29 | 152,346 | 78,209 | 117 | 85 | 0 | 20 | 2,151 | 0 |
 | 5 | 5 nodes; 6 disks that are resized and restored continuously; also blocked ports and paused etcd members | 2079090679 | 135 | 45 | 98,957 | 65,680 | 81 | 100 | 460 | 34 | 920 | 0 |
+| 6 | 5 nodes of 500 MiB, up to 73% used; scheduled cycles, 10 of them for lack of space | 1012369805 | 230 | 27 | 90,083 | 43,898 | 113 | 96 | 9 | 27 | 3,179 | 0 |
+| 7 | three copies on 5 nodes of 400 MiB, up to 69% used; scheduled cycles | 1299914016 | 120 | 20 | 48,130 | 24,880 | 68 | 54 | 0 | 16 | 0 | 0 |
 
 Each final scrub found no corrupt or missing copy, and restored none.
 
 - In run 2, owners were killed or paused 12 times while both releases ran: 8 new ones and 4 old ones. The cluster then reached version 4. That build did not log resizes yet, so no run has covered an upgrade with logged resizes.
 - In run 3, a write of 32 MiB waited 10.6 s without a fault. Three such writes got `ENOSPC` after 30 to 83 s, during faults. Nothing was acknowledged wrongly.
+- In runs 6 and 7, writes of 512 KiB or more waited up to 5.1 and 3.1 s without a fault. None got `ENOSPC`.
 - Run 5 ended 100 s late through an error of the script, which cut off the id for `cluster audit --settle`.
 
 ## Directed runs
@@ -44,6 +47,9 @@ Each final scrub found no corrupt or missing copy, and restored none.
 **Resizes.** The owner was killed around a resize eight times, and each of the three RPC ports was blocked on all nodes once. Ten resizes succeeded, each with one entry that preceded the reply. One was refused, and left none.
 
 **Retention.** It was lowered from 1 h to 1 s just after ten writes, once with a kill of the owner and once without. All ten states were exact after a fold and a cycle.
+
+**Resending of stalled writes: not reached.** The history quota was meant to throttle 40 disks of one thread, with writes of 4 to 12 MiB, until the server closed their gateways' connections. The project exceeded the quota too far instead:
+112 writes succeeded, 1,962 got `ENOSPC`, and no connection was closed. The logs and contents were exact.
 
 ## Leads
 
