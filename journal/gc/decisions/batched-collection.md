@@ -45,6 +45,9 @@ Those runs had three rounds, 32 victims, and a quarter of the concurrent screeni
 
 **A failure.** Deriving the size of a task from the marks, with at least four tasks per worker, failed `GcRestartTest`, whose tasks take seconds. The least size is a constant again.
 
+**Not kept: longer slices.** A saturated loop gives marking and sweeps one slice of 150 µs per iteration, which may explain the cycles at 42,000 requests/s. A slice of a quarter of the last iteration, up to 1 ms,
+gained nothing on five overloaded nodes that shared four cores: cycles took 2.9 to 7.0 s against 2.9 to 5.0 s, in two alternating runs each. Those store loops were only an eighth busy, so the guess remains untested.
+
 ## What remains
 
 - The queue gains nothing beyond 130 M records per node, where its keys are too far apart, so dense nodes still pay a read per old locator. The next sweep could drop those for free, by a set of dropped stripes.
