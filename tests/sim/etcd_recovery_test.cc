@@ -187,16 +187,18 @@ TEST(EtcdRecoveryTest, SecondRecoveryWhileTheLogOpensDelaysNoTakeover) {
 
 // The journals of nodes 1 and 2 lack the fold of block 1. With loses_restarts, they also lack a
 // restart of each other node, and the log has a later write. Those three nodes miss the forced
-// recovery, and return after it.
+// recovery, and return after it. A restarted log finds block 1 again, unless idle_duration lets it
+// release the folded file.
 Result<std::unique_ptr<nbd::NbdClient>> force_stale_recovery(RecoveryCluster& cluster,
-                                                             bool loses_restarts = false) {
+                                                             bool loses_restarts = false,
+                                                             Duration idle_duration = 30s) {
   VARVE_ASSIGN_OR_RETURN(auto client, cluster.connect_to_disk("a"));
   VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 0));
   cluster.run_for(30s);
   for (const size_t index : {0, 1})
     cluster.get_etcd().block_change_streams(cluster.get_host(index), true);
   VARVE_RETURN_IF_ERROR(cluster.write_block(*client, 1));
-  cluster.run_for(30s);
+  cluster.run_for(idle_duration);
   if (loses_restarts) {
     for (const size_t index : {2, 3, 4}) {
       cluster.get_host(index).cut_power();
@@ -266,7 +268,8 @@ TEST(EtcdRecoveryTest, ForcedRecoveryFencesEveryClient) {
 Status check_lost_sequence_is_unused() {
   for (uint64_t seed = get_first_seed(); seed < get_first_seed() + get_seed_count(6); ++seed) {
     RecoveryCluster cluster(seed);
-    VARVE_RETURN_IF_ERROR(force_stale_recovery(cluster).status());
+    VARVE_RETURN_IF_ERROR(
+        force_stale_recovery(cluster, /*loses_restarts=*/false, /*idle_duration=*/2min).status());
     VARVE_RETURN_IF_ERROR(accept_losses(cluster));
     VARVE_ASSIGN_OR_RETURN(const auto client, cluster.connect_to_disk("a"));
     for (const uint64_t index : {3, 4}) VARVE_RETURN_IF_ERROR(cluster.write_block(*client, index));

@@ -26,3 +26,5 @@ A model had read that `accept-loss` copies the grant of a named attachment, whic
 
 **Cost.** High, for a loss that has usually not happened. Every disk is unavailable until `accept-loss` has cloned it, which took 9.8 s for 1,001 disks on four processors (one run). The status warns meanwhile, but its health can be `ok`. States from before the recovery are read as `NAME:ID@N`, and cannot be restored in place unless they are snapshots.
 The backup uploads every clone as a new disk, and a standby writes it again. Before cluster version 4, nothing is marked.
+
+**A flaw of the first two tests.** Their scenario lost no write, because the restarted logs found the folded batch in their files, so both passed without their rules. The first run with removable rules showed that. They now idle for two minutes, in which the logs release those files.
