@@ -53,7 +53,8 @@ The first version of that batched nothing once the pages were cached, since a me
 | CPU time per request, µs | 713, 723 | 731, 713 | 735, 731 |
 | write p99, ms | 430, 1,470 | 550, 650 | 460, 6,440 |
 
-So separate stripes save about a sixth of the copies, and cached pages a quarter of the requested objects. The other differences are within the spread between runs.
+A third run with all changes, on a busier machine and without its controls, had 889 MB, 1,360 objects, 6.5 ms, 900 flushes, 807 µs and 3,360 ms.
+So separate stripes save about an eighth of the copies, and cached pages a quarter of the requested objects. The other differences are within the spread between runs.
 The client's priority while writes are paced remains unmeasured: an overload of that benchmark is limited by the log's latency, at about 5,100 requests/s with and without it.
 
 **Cost.** A fold writes up to one more stripe per class. A node that only writes can fill its page cache.
