@@ -19,7 +19,7 @@ Unfinished work, and failures without a test. Delete a line when it is fixed. Bu
   of up to 0.96 s; that happened once in six with af1c1a6. The cause is unknown.
 - After a crash of all nodes, an idle disk on a busy stream still waits for a log node that stays down.
 - A takeover gives all disks of one gateway to one successor, [however large their backlog](decisions/pacing-writes.md). Only the balancer spreads them afterwards, which no test covers.
-- A forced restore, and a resize on a full store, block the disk's writes for a whole fold of its stream, however far that lags.
+- A resize and a forced restore block the disk's writes for a whole fold of its stream, however far that lags.
 - A disk whose recovered payloads are unreadable in the log fails every fold of its stream. Skipping it would need a copy of those payloads.
 - A disk with unfolded large writes stays on its node until they are folded. Clients without a gateway stay on a slow node.
 - A node that was slow or restarted gets disks back only when another has 1.4 times the mean load, and a slow one is the last choice for 5 minutes.

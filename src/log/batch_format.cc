@@ -12,11 +12,6 @@ uint32_t compute_prefix_checksum(ByteSpan prefix) {
                                 prefix.subspan(sizeof(BatchHeader::checksum)));
 }
 
-// A resize is logged from cluster version 4 on. Its offset is the new size, and its length is zero.
-bool is_logged_operation(Operation operation) {
-  return operation == Operation::write || is_zeroing(operation) || operation == Operation::resize;
-}
-
 bool has_valid_payloads(ByteSpan batch, size_t prefix_size, PayloadCheck payload_check) {
   ByteReader payloads(batch.subspan(prefix_size));
   const ChecksumKey key = get_checksum_key(batch);
@@ -26,7 +21,8 @@ bool has_valid_payloads(ByteSpan batch, size_t prefix_size, PayloadCheck payload
     const uint32_t size = record.get_payload_size();
     const ByteSpan bytes =
         payloads.read_bytes(header.is_fragment() ? get_stored_piece_size(size) : size);
-    is_valid = is_valid && is_logged_operation(record.operation) &&
+    is_valid = is_valid && record.operation >= Operation::write &&
+               record.operation <= Operation::write_zeroes &&
                (payload_check == PayloadCheck::sizes ||
                 is_stored_payload_valid(header, key, bytes, record.payload_checksum));
   });
@@ -85,7 +81,7 @@ EntryRecord encode_entry(const EntryHeader& header, ByteSpan payload, ChecksumKe
                            .flags = flags,
                            .compressed_unit_count = unit_count};
   VARVE_CHECK(payload.size() == record.get_payload_size() && payload.size() <= max_payload_size &&
-                  is_logged_operation(header.operation),
+                  header.operation <= Operation::write_zeroes,
               "payload size={} is invalid for operation={} length={}", payload.size(),
               get_value(header.operation), header.length);
   return record;

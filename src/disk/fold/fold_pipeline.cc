@@ -483,14 +483,6 @@ Task<Status> FoldPipeline::convert_entries(DiskFold& fold, store::ObjectWriter& 
        sequence <= fold.last_sequence; sequence = get_next(sequence)) {
     const UnfoldedEntry& unfolded = disk.unfolded.get_entry(sequence);
     const auto& [header, payload, known_hashes] = unfolded;
-    if (header.operation == Operation::resize) {
-      fold.converter.add_change({.sequence = sequence,
-                                 .timestamp = header.timestamp,
-                                 .operation = header.operation,
-                                 .length = header.offset},
-                                nullptr);
-      continue;
-    }
     record_entry(fold.attachments, header, is_shared);
     disk.attachments.apply_detachment(fold.attachments, header.session_id);
     history::HistoryEntry entry{.sequence = sequence,

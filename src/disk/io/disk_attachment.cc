@@ -488,7 +488,6 @@ Task<Result<std::unique_ptr<exports::Attachment>>> open_disk_attachment(
   if (disk.is_closed()) co_return absl::UnavailableError("the disk has left this server");
   if (disk.record.value.is_deleted()) co_return absl::NotFoundError("the disk has been deleted");
   exports::ExportInfo info = make_export_info(disk.record.value);
-  if (disk.is_resize_unfolded()) info.size_bytes = disk.history->get_head().size_bytes;
   VARVE_CO_ASSIGN_OR_RETURN(const SessionRank rank, admit_session(disk, request, authorize_join));
   info.attachment_id = rank.attachment_id;
   info.session_id = rank.session_id;

@@ -175,7 +175,6 @@ Task<Status> OwnedStream::acquire_disk(std::shared_ptr<OwnedDisk> disk) {
   log_missing_detachments(state_, *disk);
   state_.disks[disk->get_id()] = disk;
   state_.admission.add_recovered_entries(*disk);
-  log_committed_resize(*disk);
   if (!disk->unfolded.empty()) fold_pipeline_.request_fold();
   co_return Status();
 }
@@ -227,20 +226,6 @@ SequenceNumber OwnedStream::append_entry(OwnedDisk& disk, log::EntryHeader heade
                          ? hash_logged_blocks(log::get_whole_blocks(header.offset, payload))
                          : Buffer()});
   return header.sequence;
-}
-
-void OwnedStream::log_committed_resize(OwnedDisk& disk) {
-  const uint64_t size_bytes = disk.record.value.size_bytes();
-  const auto is_that_resize = [&](const UnfoldedEntry& entry) {
-    return entry.header.operation == Operation::resize && entry.header.offset >= size_bytes;
-  };
-  if (!disk.is_resize_unfolded() ||
-      std::ranges::any_of(disk.unfolded.get_entries(), is_that_resize) ||
-      !state_.context.membership.has_version(meta::ClusterVersion::v4)) {
-    return;
-  }
-  append_entry(disk, {.operation = Operation::resize, .offset = size_bytes}, {},
-               log::WriteClass::synchronous);
 }
 
 Task<Status> OwnedStream::wait_for_lease(MonotonicTime deadline) {

@@ -39,8 +39,6 @@ class OwnedStream {
   // Sequences an entry of disk and appends it to the log.
   SequenceNumber append_entry(OwnedDisk& disk, log::EntryHeader header, ByteSpan payload,
                               log::WriteClass write_class);
-  // Appends a resize if the disk's record has a larger size than its entries give it.
-  void log_committed_resize(OwnedDisk& disk);
 
   bool has_lease() const { return state_.writer->has_lease(); }
   // kUnavailable after the deadline or once the stream is fenced.

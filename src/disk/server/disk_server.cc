@@ -164,15 +164,9 @@ Task<Result<exports::AttachResult>> DiskServer::attach(exports::AttachRequest re
   VARVE_CO_ASSIGN_OR_RETURN(DiskLocation location, co_await locator_.locate_disk(locate_request));
   if (const auto* remote = std::get_if<exports::RemoteOwner>(&location)) co_return *remote;
   if (const auto* thread = std::get_if<exports::LocalOwner>(&location)) co_return *thread;
-  const LocalDisk& local = std::get<LocalDisk>(location);
-  // A resumed session keeps its size. If the fold fails, a new one gets the former size too.
-  if (!locate_request.is_resumption && local.disk->is_resize_unfolded()) {
-    const MonotonicTime deadline = context_.get_deadline(context_.options.operation_timeout);
-    (co_await local.stream->get_fold_pipeline().wait_for_disk_fold(*local.disk, deadline))
-        .IgnoreError();
-  }
-  VARVE_CO_ASSIGN_OR_RETURN(std::unique_ptr<exports::Attachment> attachment,
-                            co_await open_live_session(local, request, origins_));
+  VARVE_CO_ASSIGN_OR_RETURN(
+      std::unique_ptr<exports::Attachment> attachment,
+      co_await open_live_session(std::get<LocalDisk>(location), request, origins_));
   co_return std::move(attachment);
 }
 

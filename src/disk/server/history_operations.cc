@@ -107,13 +107,6 @@ Task<Result<std::vector<history::HistoryEntry>>> read_replay_step(history::Histo
   co_return entries;
 }
 
-Task<Status> wait_until_entries_are_durable(OwnedDisk& disk) {
-  while (!disk.is_closed() &&
-         disk.unfolded.get_visible_sequence() < disk.unfolded.get_last_sequence())
-    co_await disk.changed.wait();
-  co_return disk.is_closed() ? absl::AbortedError("the owner has been fenced") : Status();
-}
-
 ChangeEffect make_replay_effect(const OwnerRequest::Replay& request, const OwnedDisk& target,
                                 uint64_t entry_count) {
   ChangeEffect effect;
@@ -168,27 +161,6 @@ Task<Status> resize_disk(OwnedStream& stream, OwnedDisk& disk, uint64_t size_byt
         const history::HistoryEntry entry{.operation = Operation::resize, .length = size_bytes};
         co_return NewEntries{{entry}, size_bytes};
       });
-}
-
-Task<Status> log_resize(OwnedStream& stream, OwnedDisk& disk, uint64_t size_bytes,
-                        meta::OperationGuard guard) {
-  // The next owner must find the same last entry, after which it would log the resize.
-  VARVE_CO_RETURN_IF_ERROR(co_await wait_until_entries_are_durable(disk));
-  const SequenceNumber sequence = get_next(disk.unfolded.get_last_sequence());
-  DiskRecord record = disk.record.value;
-  change_size(record, size_bytes);
-  extend_direct_client_fence(record, disk.unfolded.get_last_sequence(), sequence);
-  ChangeEffect effect;
-  effect.set_last_sequence(get_value(sequence));
-  meta::Transaction transaction;
-  guard.add_comparison(transaction);
-  guard.add_effect(transaction, effect.SerializeAsString());
-  const Status status =
-      co_await stream.update_record(disk, std::move(record), std::move(transaction));
-  if (stream.is_fenced())
-    co_return absl::UnknownError("the owner was fenced while it committed the operation");
-  if (status.ok()) stream.log_committed_resize(disk);
-  co_return status;
 }
 
 Status check_replayable(const history::HistoryEntry& entry, const DiskRecord& target) {

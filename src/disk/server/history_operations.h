@@ -14,10 +14,6 @@ Task<Status> restore_disk(OwnedStream& stream, OwnedDisk& disk, SequenceNumber s
                           meta::OperationGuard guard);
 Task<Status> resize_disk(OwnedStream& stream, OwnedDisk& disk, uint64_t size_bytes,
                          meta::OperationGuard guard);
-// Unlike the others, it needs no fold: it commits the larger size in the record, and then appends
-// its entry to the log. From cluster version 4 on.
-Task<Status> log_resize(OwnedStream& stream, OwnedDisk& disk, uint64_t size_bytes,
-                        meta::OperationGuard guard);
 // Returns how many entries of the range it applied. Like a restore, it fences every attachment.
 Task<Result<uint64_t>> replay_entries(OwnedStream& stream, OwnedDisk& disk,
                                       OwnerRequest::Replay request, meta::OperationGuard guard);

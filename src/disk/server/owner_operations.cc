@@ -69,7 +69,8 @@ class OwnerOperation {
       case OwnerRequest::kHold:
         co_return co_await hold(request.hold());
       case OwnerRequest::kResize:
-        co_return co_await resize(request.resize().size_bytes(), response);
+        VARVE_CO_RETURN_IF_ERROR(co_await quiesce_writes());
+        co_return co_await resize_disk(stream_, disk_, request.resize().size_bytes(), guard_);
       case OwnerRequest::kReplay:
         co_return co_await replay(request.replay(), response);
       case OwnerRequest::kChangeSettings:
@@ -116,25 +117,6 @@ class OwnerOperation {
   Task<Status> restore(const OwnerRequest::Restore& request) {
     VARVE_CO_RETURN_IF_ERROR(co_await exclude_writers(request.is_forced()));
     co_return co_await restore_disk(stream_, disk_, SequenceNumber{request.sequence()}, guard_);
-  }
-
-  Task<Status> resize(uint64_t size_bytes, OwnerResponse& response) {
-    // A resize is refused if the disk cannot be folded, and follows an earlier one.
-    VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
-    if (size_bytes <= disk_.record.value.size_bytes())
-      co_return co_await resize_disk(stream_, disk_, size_bytes, guard_);
-    disk_.block_writes();
-    // The fold of a logged resize could take the reserve that the last writes of a full store need.
-    if (!context_.membership.has_version(meta::ClusterVersion::v4) || context_.store.is_full()) {
-      VARVE_CO_RETURN_IF_ERROR(co_await fold_entries(stream_, disk_));
-      co_return co_await resize_disk(stream_, disk_, size_bytes, guard_);
-    }
-    VARVE_CO_RETURN_IF_ERROR(co_await log_resize(stream_, disk_, size_bytes, guard_));
-    response.set_last_sequence(get_value(disk_.unfolded.get_last_sequence()));
-    disk_.unblock_writes();
-    // The resize is committed. This only spares a client that reconnects afterwards the wait.
-    (co_await fold_entries(stream_, disk_)).IgnoreError();
-    co_return Status();
   }
 
   // The record then keeps the writes blocked, under this owner and under any later one.
@@ -361,7 +343,7 @@ Task<Result<OwnerResponse>> perform_owner_request(LocalDisk local, OwnerRequest 
       get_value(disk.attachments.get_state().fence.attachment_id));
   *response.mutable_last_refusal() = disk.attachments.get_last_refusal();
   response.set_head(serialize_hash(disk.history->get_head_hash()));
-  if (response.last_sequence() == 0) response.set_last_sequence(get_value(sequence));
+  response.set_last_sequence(get_value(sequence));
   response.set_last_timestamp_ns(timestamp.time_since_epoch().count());
   co_return response;
 }

@@ -13,8 +13,7 @@ OwnedDisk::OwnedDisk(VersionedDisk initial_record,
       last_timestamp_(history->get_head().last_timestamp) {}
 
 void OwnedDisk::append_entry(UnfoldedEntry entry) {
-  if (entry.header.operation != Operation::resize)
-    attachments.record_entry(entry.header, get_settings().is_shared());
+  attachments.record_entry(entry.header, get_settings().is_shared());
   last_timestamp_ = entry.header.timestamp;
   unfolded.append(std::move(entry));
 }

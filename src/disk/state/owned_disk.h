@@ -48,11 +48,6 @@ class OwnedDisk {
            (!is_held() || !is_rule_enforced("disk.hold_blocks_writes"));
   }
 
-  // The record has a larger size before the history does. Clients can use it only after the fold.
-  bool is_resize_unfolded() const {
-    return record.value.size_bytes() > history->get_head().size_bytes;
-  }
-
   // Adds the entry that has the next sequence number.
   void append_entry(UnfoldedEntry entry);
   // Installs a head that has been published.

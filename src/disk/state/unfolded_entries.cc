@@ -55,7 +55,6 @@ void UnfoldedEntries::index_visible_entries() {
 }
 
 void UnfoldedEntries::insert_extent(ByteRange range, SequenceNumber sequence) {
-  if (range.size() == 0) return;
   auto next = extents_.upper_bound(range.begin);
   if (next != extents_.end() && next->second.begin < range.begin) {
     const Extent prefix = next->second;
