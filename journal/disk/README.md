@@ -44,6 +44,7 @@ Generated by `scripts/index-journal`.
 
 | entry | date | status |
 |---|---|---|
+| [A resize or a change of the retention blocked writes for a whole fold](bugs/resize-and-retention-block-writes.md) | 2027-01-10 | open |
 | [Disks that stalled one after another still filled the buffer pool](bugs/stalled-payloads-exceed-overflow.md) | 2027-01-10 | open |
 | [A dead client's writes are applied between two clones of `@now`](bugs/abandoned-write-between-two-clones.md) | 2027-01-09 | limit |
 | [The balancer stalled a disk for a whole etcd outage](bugs/move-during-etcd-outage.md) | 2027-01-09 | limit |
@@ -105,7 +106,6 @@ Generated by `scripts/index-journal`.
 | [A takeover revoked the attachment that `disk attach --force` had just returned](bugs/recovered-join-revokes-forced-attachment.md) | 2027-01-10 | fixed |
 | [A second restore to the same state counted the whole disk toward the history quota](bugs/repeated-restore-counts-whole-disk.md) | 2027-01-10 | fixed |
 | [A replay failed with `not_found` during a partition](bugs/replay-fails-during-partition.md) | 2027-01-09 | fixed |
-| [A resize or a change of the retention blocked writes for a whole fold](bugs/resize-and-retention-block-writes.md) | 2027-01-10 | fixed |
 | [A restore of several disks to one time broke the order of writes](bugs/restore-of-several-disks-broke-write-order.md) | 2027-01-10 | fixed |
 | [Restores and checkpoints took the reserve that expiry needs](bugs/restores-take-expiry-reserve.md) | 2027-01-09 | fixed |
 | [Restores could take the reserve of folds before the last writes were folded](bugs/restores-take-fold-reserve.md) | 2027-01-09 | fixed |

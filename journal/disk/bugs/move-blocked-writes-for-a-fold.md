@@ -15,3 +15,5 @@ The randomized test also showed that `disk move` reported a failure if its relea
 **Tests.** `DiskWritesWhileItsReferencesAreFolded`, `MoveSucceedsAfterAFoldThatOutlastsItsTimeout`, `RandomMovesNeitherStallNorLoseAWrite`.
 
 **Cost.** Until the move, the disk's large writes are written to the log as well, and the next owner folds them.
+
+**Rerun** on d56fa9b3, once each. The finder's load stalled no disk for over 0.7 s, but only one disk resumed, so it hardly tested a move. A disk that moved away and back beside a lagging fold stalled for 115 ms.
