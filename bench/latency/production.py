@@ -113,10 +113,12 @@ def measure_scenario(cluster: Cluster, arguments: argparse.Namespace, name: str,
             arguments.pid_file.write_text(
                 "".join(",".join(map(str, group)) + "\n" for group in pids.values()))
         cpu_sampler = stack.enter_context(CpuSampler({"gateway": pids["gateway"]}))
-        event_sampler = stack.enter_context(CounterSampler(
+        event_sampler = CounterSampler(
             partial(read_event_counters, pids, cluster.directory,
                     scratch_directory if arguments.count_copies else None),
-            SAMPLE_INTERVAL_SECONDS))
+            SAMPLE_INTERVAL_SECONDS)
+        if name != "repair":  # It kills a node, whose counters then cannot be read.
+            stack.enter_context(event_sampler)
         seconds = (arguments.retention_count * arguments.retention_seconds if scenario.is_aged
                    else 3 * arguments.seconds if name == "repair" else arguments.seconds)
         load = stack.enter_context(ThreadPoolExecutor()).submit(

@@ -36,6 +36,9 @@ The new binary is 3fd505c4, which also has the fold's new upload window.
 **Copying is nearly twice as fast, and clients pay while it lasts:** the processors are then three quarters busy, and the two hot disks are bound by latency. Over the whole run, quiet disks' p99 was 85 and 100 ms before, and 103 and 91 after.
 On 13 rented machines, with the other changes of that day, 32,000 requests/s were sustained, with a write p99 of 126 ms between cycles and 149 ms during copying. This change's part of that was not measured.
 
+`bench/production --scenarios repair` at 15,000 writes/s on tmpfs, with nearly the same tree and either scheduler, twice each: 220 to 250 MiB were repaired in 3.0 and 2.9 s, and in 2.9 and 2.9 s before.
+The write p99 meanwhile was 12 and 12 ms, and 16 and 13 before. Senders reported 32 and 41 MB/s, against 46 and 48, which is unexplained. Repair on a saturated device was not measured.
+
 In the simulator, on a saturated device (`SlowPackWriterTest`):
 
 | senders | before | with shares of the queue |
