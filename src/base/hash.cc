@@ -79,7 +79,7 @@ Duration measure_hasher(LaneHasher& hasher) {
     hasher.complete_submitted_blocks();
     min_duration = std::min<Duration>(min_duration, std::chrono::steady_clock::now() - start_time);
   }
-  return min_duration;
+  return std::max(min_duration, Duration(1));  // A coarse clock may not have advanced.
 }
 
 // How many of block_count blocks the wide hasher should take. Which is faster depends on the
