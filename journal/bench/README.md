@@ -16,6 +16,7 @@ Generated by `scripts/index-journal`.
 | entry | date | status |
 |---|---|---|
 | [What the bug fixes cost together](measurements/cost-of-the-fixes.md) | 2027-01-09 | recorded |
+| [The figures of commit 467b8f8a](measurements/figures-of-467b8f8a.md) | 2027-01-11 | recorded |
 | [The figures of `mixed` up to commit 63d0095](measurements/figures-of-63d0095.md) | 2027-01-10 | recorded |
 | [The figures of `mixed` at commit a62b85d](measurements/figures-of-a62b85d.md) | 2027-01-10 | recorded |
 | [The figures of commits 866da319 and aad86081](measurements/figures-of-aad86081.md) | 2027-01-10 | recorded |
