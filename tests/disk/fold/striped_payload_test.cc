@@ -339,11 +339,14 @@ TEST(StripedPayloadTest, FoldDiscardsNoStripeThatACycleHasPublished) {
 }
 
 TEST(StripedPayloadTest, FoldReplacesAStripeOfWhichAMemberHasLostItsFragment) {
-  expect_rule_is_necessary("stripe.put_probes_every_fragment", "store node", [] {
+  expect_rule_is_necessary("stripe.put_probes_every_fragment", "incomplete stripe", [] {
     StripedPayloadScenario cluster;
     VARVE_RETURN_IF_ERROR(cluster.write_striped(cluster.client, cluster.text));
+    const store::StripeId payload_id = cluster.list_stripes().begin()->first;
     for (const size_t index : {1, 2}) VARVE_RETURN_IF_ERROR(cluster.roll_back_store(index));
     VARVE_RETURN_IF_ERROR(cluster.fold_disk("a"));
+    if (cluster.list_stripes().contains(payload_id))
+      return absl::DataLossError("the fold has published an incomplete stripe");
     for (const size_t index : {3, 4}) cluster.get_host(index).kill();
     return cluster.get_by_hash(cluster.text);
   });
