@@ -53,6 +53,8 @@ and 1 MiB writes during copying took 168 instead of 178 ms, which is within the 
 
 ## Failures
 
+- **Unaligned writes pay, and this is open.** In `bench/production --scenarios unaligned`, with five nodes on one virtual disk, the write p99 is 54, 21 and 21 ms, against 9.7, 8.3 and 7.6 with the former scheduler in nearly the same tree.
+  A model blamed the pack writer, but pauses between its pieces left 17.7 and 17.4 ms, against 17.9 and 71 without, and were dropped. The fold's reads of partial blocks, which now come in bursts, are the next suspect.
 - **Urgent compaction bypassed the window.** A node is nearly full from about 55%, so on the rented machines it nearly always did. Thousands of small reads then queued ahead of clients' for the
   device's slots, and quiet disks' reads had a p99 of 500 to 800 ms instead of 100. Such reads are now bounded in number. The cause was found by reading, and a test shows it; the benchmark does not (83 ms before and after). The next rental, which had other changes too, gave 90 ms.
 - A stalled read first kept its part of the window for 250 ms, where a step had for 25. With 25 ms, a slow device's queue would have no bound. So after 25 ms one more read begins, and if that ends first, the earlier ones leave the window.
