@@ -2,6 +2,7 @@
 
 #include "nbd/nbd_client.h"
 #include "sim_harness/node_cluster.h"
+#include "support/known_failure.h"
 #include "support/seed_range.h"
 #include "support/status_matchers.h"
 
@@ -348,21 +349,35 @@ TEST(EtcdRecoveryTest, CloneWithTheNameOfASealedDiskTakesItsGroupAndSnapshots) {
   EXPECT_FALSE(cluster.check_blocks(*client, 2).ok());
 }
 
-TEST(EtcdRecoveryTest, ConfirmationGivesASealedDiskTheLongerRetentionOfItsClone) {
+// Raises the retention of a clone with change, and then reads a state of its sealed disk.
+Status check_sealed_history(const std::string& change) {
   RecoveryCluster cluster(get_first_seed());
-  ASSERT_OK(cluster.apply_text_change(
+  EXPECT_OK(cluster.apply_text_change(
       "create_disks { disks { name: 'b' size_bytes: 8192 retention_ns: 200000000000 } }"));
-  ASSERT_OK(cluster.write_blocks("b", 2));
+  EXPECT_OK(cluster.write_blocks("b", 2));
   const uint64_t sealed_id = cluster.describe_disk("b").disk().id();
-  ASSERT_OK(force_stale_recovery(cluster).status());
-  ASSERT_OK(accept_losses(cluster));
-  ASSERT_OK(cluster.apply_text_change("change_settings { name: 'b' retention_ns: 3600000000000 }"));
-  ASSERT_OK(cluster.apply_text_change("confirm_recovery {}"));
+  EXPECT_OK(force_stale_recovery(cluster).status());
+  EXPECT_OK(accept_losses(cluster));
+  EXPECT_OK(cluster.apply_text_change(change));
+  EXPECT_OK(cluster.apply_text_change("confirm_recovery {}"));
   cluster.run_for(5min);
-  ASSERT_OK(cluster.collect_garbage());
+  EXPECT_OK(cluster.collect_garbage());
   const auto reader = cluster.connect_to_disk(fmt::format("b:{:016x}@1", sealed_id));
-  ASSERT_OK(reader.status());
-  EXPECT_OK(cluster.check_blocks(**reader, 1));
+  if (!reader.ok())
+    return make_error(StatusCode::kDataLoss, "the history has expired: {}", reader.status());
+  return cluster.check_blocks(**reader, 1);
+}
+
+TEST(EtcdRecoveryTest, ConfirmationGivesASealedDiskTheLongerRetentionOfItsClone) {
+  EXPECT_OK(check_sealed_history("change_settings { name: 'b' retention_ns: 3600000000000 }"));
+}
+
+TEST(EtcdRecoveryTest, SealedDiskGetsTheLongerRetentionOfACloneWithoutItsLabel) {
+  expect_known_failure("the history has expired", [] {
+    return check_sealed_history(
+        "change_settings { name: 'b' retention_ns: 3600000000000 "
+        "label_change { removed_keys: 'recovered-from' } }");
+  });
 }
 
 TEST(EtcdRecoveryTest, CloneOfASealedDiskKeepsARetentionAboveTheQuota) {

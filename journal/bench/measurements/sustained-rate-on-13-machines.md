@@ -56,3 +56,85 @@ These machines were faster than those on which c9a4ca6 had sustained 7,000 reque
 A third of the processors and of the devices' time is idle even then. To copy 5 MB/s of survivors, a node reads 50 MB/s more, in 4,700 more requests per second.
 
 One more run of a05eeecb is left out, since its samplers failed to start by the model's error. Its clients completed about 20,000 requests/s from second 0 on.
+
+## After
+
+Each rental had other machines. Every cell is one run; three alternating runs of both builds at one rate on quiet machines are **missing**.
+
+### Second rental: the first changes
+
+4ef81814 has the work-conserving device scheduler, the garbage budget, the upload window by rate and the stripes by lifetime.
+
+| 32,000/s offered for 220 s | c9a4ca6 | 4ef81814 |
+|---|---|---|
+| requests/s; never sent | 17,000; 2.05 M | 25,600; 0.85 M |
+| writes/s between cycles; in the sweep and copying | 24,600; 9,300 | 23,600; 17,400 |
+| writes: p50, p99, ms | 251, 22,700 | 68, 5,700 |
+| µs per request in nodes and etcd | 841 | 575 |
+| a cycle; stored GB, most | not extracted; 69 | 38 to 49 s; 78 |
+
+Space was now the limit. Near it, the threshold for copying fell to a tenth of garbage, packs were compacted before stripes were dropped, and an urgent compaction bypassed the scheduler, which raised quiet reads' p99 to 0.8 s.
+The cycles therefore got longer when they had to be short. Four fifths of the reads during copying were those of dropping old locators.
+
+### Third rental: the sustained rate
+
+5c0eb862 fixes those, and batches collection's requests.
+
+| | 32,000/s for 220 s | 42,000/s for 240 s, with 1,600 disks and 24 GB per node on its own disk |
+|---|---|---|
+| requests/s; never sent | **32,000;** 1,900 | 41,000; 0.25 M |
+| share of the time with a sweep or copying; a cycle | 50%; 11 to 14 s | 67%; 69 and 90 s |
+| writes/s between cycles; in the sweep and copying | 22,400; 22,300 | 29,000; 28,300 |
+| write p99, likewise, ms | 126; 149 | 460; 548 |
+| writes; reads: p50, p99, ms | 31, 149; 19, 126 | 106, 548; 58, 548 |
+| quiet disks' writes: p50, p99, slowest | 26, 106, 323 | 77, 286, 824 |
+| longest stall | 0.6 s | 1.3 s |
+| half, 90% and all nodes had folded, s | 226, 227, 227 | 252, 253, 254 |
+| computing, of a node's 4 cores: Varve; etcd | 1.04; 0.06 | 1.32; 0.07 |
+| sending: the tunnel | 0.59 | 0.65 |
+| the loop device, other kernel threads and interrupts | 0.97 | 0.83 |
+| withheld by the host; idle | 0.08; 1.19 | 0.23; 0.84 |
+| the store thread: running, waiting for a core | 36, 30% | 41, 38% |
+| the first server thread, likewise | 48, 32% | 43, 37% |
+| a device: busy; device bytes per written byte | 64%; 2.59 | 38%; 2.40 |
+| a node sent; received, MB/s | 147; 177 | 185; 224 |
+| a write in the server; a commit on the log's device; a fold | 21 ms; 1.9 ms; 0.6 s | 61 ms; 2.7 ms; 1.9 s |
+| µs per request: nodes and etcd; gateways | 450; 78 | 439; 75 |
+| survivors copied, MB/s | 21 | 20 |
+| stored GB | **level at 66 to 67,** through nine cycles | **rising,** to 197 |
+
+At 32,000/s, 47 GB are retained by computation, so 1.40 bytes are stored per retained byte. c9a4ca6 stored 1.73 at 12,000/s. The quiet disks' checks passed in that run, and were ended too early in the other.
+4ef81814 had also completed 41,000/s with that much space, and its stored bytes rose too.
+
+### Starved machines
+
+The hosts of two later rentals withheld 12 to 21% of the nodes' time, and up to 60% of single machines'. On the fifth, the model had replaced the worst machine first.
+
+| rental, build | offered | completed | write p50, p99, ms | longest stall | withheld | stored GB, most |
+|---|---|---|---|---|---|---|
+| 4, 4a67883f | 36,000 | 13,300 | 274, 35,000 | 17.5 s | 21% | 78, full |
+| 5, c9a4ca6 | 15,000 | 11,700 | 115, 27,000 | 29 s | 15% | 58 |
+| 5, 80800953 | 16,000 | 15,700 | 53, 387 | 1.4 s | 19% | 47 |
+
+The third row was meant to offer 32,000/s, but two of the four shards had not filled their disks in time, so 300 disks ran. One earlier attempt on the fourth rental hung in the model's measurement of TCP.
+
+**The first row is a collapse.** Three nodes had half of their time withheld, and every phase of a cycle waits for the slowest node. Cycles took 74 and 79 s, the store filled, and writes fell to 3,300/s while they waited for space.
+
+## Against the target
+
+| | c9a4ca6 | now | target |
+|---|---|---|---|
+| requests/s that a run kept up with, on quiet hosts | 12,000 | 32,000: 2.7 times | 3 times; **missed** |
+| ... against c9a4ca6's mean in an overload, where requests wait for 20 s | 17,000 to 17,700 | 1.8 times | |
+| writes during copying, against between cycles, at 32,000/s offered | 38% | 100%, and 98% at 42,000/s | 70% |
+| write p99, likewise, at a sustained rate | 4.4 times | 1.18 times | 1.25 times |
+| recovery after four times the load | | not measured | 30 s |
+
+Neither build's highest rate was searched for: c9a4ca6's is between 12,000 and 17,000, and the new one between 32,000 and 41,000. So the ratio is **between 1.9 and 3.4,** and its two ends come from different rentals.
+32,000 is a third of the network's limit, and 80% of what the devices' space allows.
+
+**What stands in the way.**
+
+1. At 42,000/s the threads wait for a core as long as they run, and a write spends 61 ms in the server. The kernel and the tunnel take more than Varve, by the packet and the wake-up. [That cost](../../runtime/measurements/cost-of-wake-ups.md) has not fallen.
+2. Collection is a series of round trips, which then each take tens of milliseconds. Marking takes 16 s instead of 4, a longer cycle leaves more garbage, and the next is longer still.
+3. One slow node sets the duration of every phase of a cycle. No other node repeats its sweep or its share of the stripes unless it fails.

@@ -12,4 +12,4 @@ Date: 2027-01-10. Commit: d56fa9b3. Status: fixed.
 
 **Test.** `ConfirmationGivesASealedDiskTheLongerRetentionOfItsClone`.
 
-**Cost.** The confirmation reads one more record per clone. It finds the sealed disk by the label `recovered-from`, within the clone's project. So it skips a clone that lacks the label, because it was removed or the disk already had the maximum number of labels. A later `disk set` changes only the clone.
+**Cost.** The confirmation reads one more record per clone. It finds the sealed disk by the label `recovered-from`, within the clone's project. So it skips a clone that lacks the label (KI-136, open), because it was removed or the disk already had the maximum number of labels. A later `disk set` changes only the clone.
