@@ -118,3 +118,20 @@ Both builds had the newer load generator. No run was discarded, and cells list t
 |  | longest stall, ms | 26.1; 18.1; 23.1 | 11.8; 11.9; 11.3 |
 |  | device bytes per client byte | 8.77; 8.58; 8.83 | 8.11; 8.54; 8.24 |
 |  | sends per request | 1.6; 1.61; 1.61 | 1.7; 1.68; 1.63 |
+
+## Against de1f7e8
+
+`mixed` with 4 s of warm-up and 12 s of measurement, on another such VM, beginning with de1f7e8. The stalls in its first run and in the last of 467b8f8a were not traced, and had no steal time.
+
+| metric | 467b8f8a | de1f7e8 |
+|---|---|---|
+| requests per CPU second | 1,587; 1,541; 1,495 | 1,049; 1,046; 962 |
+| server µs | 498; 524; 536 | 768; 754; 829 |
+| gateway µs | 131; 124; 133 | 184; 202; 211 |
+| write p50, ms | 2.5; 2.11; 7.49 | 46.6; 2.27; 1.97 |
+| write p99, ms | 24.6; 7.36; 745 | 3,342; 38.9; 8.7 |
+| write p99.9, ms | 39.9; 11.4; 1,024 | 3,539; 75.8; 21.5 |
+| read p50, ms | 1.12; 1.02; 2.85 | 8.32; 1.74; 1.57 |
+| read p99, ms | 8.83; 4.86; 156 | 2,392; 14.5; 7.36 |
+| longest stall, ms | 47.2; 17; 689 | 3,093; 117; 42.7 |
+| device bytes per client byte | 2.79; 2.96; 2.83 | 3.07; 2.7; 2.97 |

@@ -34,3 +34,8 @@ I had expected 1.5% from the hashes. Single blocks and the pages of maps still t
 | gRPC instead of etcd's JSON gateway | 1% | It replaces the whole client. |
 | Unix sockets between processes of one host | 8% | Real nodes are on separate hosts. |
 | no heartbeats of a stream without disks | none; 0.04 idle cores | Real servers have disks. |
+
+## The gateway's release of memory
+
+In one profile of `mixed`, freeing the replay buffers that the fill had left took about 2% of all samples, and the gateways fault in 4,000 pages per second, for another 1%. Above 128 MiB a gateway empties its first buffers while the later ones still have megabytes.
+Trimming all to 1 MiB first was built. One run had 4,440 faults per second against 4,080 and 4,380 without it, so it was left out.
