@@ -108,15 +108,20 @@ At 32,000/s, 47 GB are retained by computation, so 1.40 bytes are stored per ret
 
 ### Starved machines
 
-The hosts of two later rentals withheld 12 to 21% of the nodes' time, and up to 60% of single machines'. On the fifth, the model had replaced the worst machine first.
+The hosts of two later rentals withheld 15 to 21% of the nodes' time, and up to 60% of single machines'. On the fifth, the model had replaced the worst machine first.
 
 | rental, build | offered | completed | write p50, p99, ms | longest stall | withheld | stored GB, most |
 |---|---|---|---|---|---|---|
 | 4, 4a67883f | 36,000 | 13,300 | 274, 35,000 | 17.5 s | 21% | 78, full |
 | 5, c9a4ca6 | 15,000 | 11,700 | 115, 27,000 | 29 s | 15% | 58 |
 | 5, 80800953 | 16,000 | 15,700 | 53, 387 | 1.4 s | 19% | 47 |
+| 5, 80800953 | 22,000 | 20,200 | 53, 651 | 1.7 s | 15% | 55 |
+| 5, c9a4ca6 | 10,000 | 8,200 | 97, 41,700 | 28 s | 20% | 37 |
 
 The third row was meant to offer 32,000/s, but two of the four shards had not filled their disks in time, so 300 disks ran. One earlier attempt on the fourth rental hung in the model's measurement of TCP.
+In these runs the model ended the quiet disks' checks too early; the one that finished passed. A run of c9a4ca6 was begun on each rental and stopped within minutes, unread, for lack of time.
+
+The fifth rental's runs alternated on the same machines. There c9a4ca6 did not keep up with 10,000/s, and completed 8,200 and 11,700. The new build completed 1.7 to 2.5 times that, at a p99 below a second.
 
 **The first row is a collapse.** Three nodes had half of their time withheld, and every phase of a cycle waits for the slowest node. Cycles took 74 and 79 s, the store filled, and writes fell to 3,300/s while they waited for space.
 

@@ -72,3 +72,16 @@ By reading, that could explain a node that completed no fold for 43 s. It was no
 | Upload the next fold's blocks during this fold's commit | With the changes above and the new device scheduler, the rented nodes completed 32,000 requests/s between cycles, with folds of 0.67 s. Space limited them, not the fold. |
 | Fewer look-ups and locator messages | By calculation, a put of 4,096 blocks adds 0.16 sends to the 5.4 of a request. |
 | Less computation per folded byte | The workers and the upload thread have [6.4% of `mixed`](../../bench/measurements/profile-of-mixed.md). A write of 1 MiB took 7.1 ms in one run, of which LZ4 has 12% and no other function over 6%. |
+
+## The p99 of unaligned writes
+
+[It doubled](../../bench/measurements/figures-of-467b8f8a.md) against c9a4ca6 (KI-139). A model tried four variants on a loaded machine, where the regression did not show, so they decide nothing.
+
+| build | write p99 per run, ms |
+|---|---|
+| a05eeecb | 25, 21 |
+| 7133c3b8 | 12, 12, 23, 11, 14 |
+| ... with one load of partial blocks at a time | 13, 20 |
+| ... without compressing unaligned writes | 14, 21 |
+| ... without pairs | 37, 15 |
+| ... without `find_overwritten_blocks` and the pipelining of late folds | 10, 20 |
